@@ -6,6 +6,7 @@ mod gateway;
 mod guests;
 mod moves;
 mod trailing;
+mod turns;
 mod undo;
 mod upgrades;
 
@@ -25,7 +26,7 @@ struct Subject {
     bugs: &'static [Bug],
 }
 
-const SUBJECTS: [Subject; 24] = [
+const SUBJECTS: [Subject; 25] = [
     gateway::SUBJECT,
     builds::SUBJECT,
     guests::SLOW,
@@ -36,6 +37,7 @@ const SUBJECTS: [Subject; 24] = [
     moves::MIRRORS,
     upgrades::VERSIONS,
     undo::SUBJECT,
+    turns::SUBJECT,
     blocks::ROOM,
     blocks::ROT,
     blocks::KEPT,

@@ -20,6 +20,10 @@ pub enum Failure {
     #[error("{}", RequestError::Fenced)]
     Fenced,
     #[error(
+        "this source has handed its slice to another from token {at} on, and all before that is acknowledged"
+    )]
+    HandedOver { at: u64 },
+    #[error(
         "this source was taken to be absent, so zeros are recorded for all that it had not had acknowledged; \
          open it again to rejoin at the live position"
     )]

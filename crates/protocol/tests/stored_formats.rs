@@ -125,6 +125,7 @@ fn view() -> View {
         source_hosts: section(
             json!({"301": {"host": [1, 2, 3, 4], "from_frame": 302, "previous": [5, 6, 7, 8]}}),
         ),
+        turns: Default::default(),
         run: section(run("queue")),
         amendments: section(json!({
             "log": [
@@ -210,6 +211,14 @@ fn a_rectangle_is_written_and_read_as_it_always_was() {
         parse(json!({"start": 301, "end": 302, "others": [range(303, 304), range(305, 306)]}));
     assert_golden("source/", vec![("rectangle".into(), postcard::to_stdvec(&rectangle).unwrap())]);
     assert_eq!(postcard::from_bytes(&golden("source/")[0].1), Ok(rectangle));
+}
+
+#[test]
+fn turns_are_written_as_they_always_were() {
+    let sender = json!({"secret": Vec::from_iter(1..=16), "incarnation": 303, "from_frame": 304});
+    let slice = json!({"changed": 302, "senders": [sender], "hosts": [[305, [1, 2, 3, 4]], [306, null]]});
+    let view = View { turns: section(json!({"slices": {"301": slice}, "cleared": 307})), ..View::default() };
+    assert_golden("moves/", view.update_since(ViewVersion(0)).entries());
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use super::{Bug, Subject};
 
-const fn staged_by(test: &'static str, bugs: &'static [Bug]) -> Subject {
+pub(super) const fn staged_by(test: &'static str, bugs: &'static [Bug]) -> Subject {
     Subject {
         name: "blocks",
         source: "crates/protocol/src",
@@ -194,9 +194,9 @@ pub(super) const SUCCESSOR: Subject = staged_by(
     &[Bug {
         name: "let a replaced source write on while its renewal is unanswered",
         breaks: "OneContent",
-        file: "client/source/opening.rs",
-        sound: " && entry.is_opened_by(id.incarnation.next(), id.secret)",
-        broken: "",
+        file: "client/source/turn.rs",
+        sound: "return Err(self.outcome(&id));",
+        broken: "return if self.renewal.is_some() { Ok(()) } else { Err(self.outcome(&id)) };",
     }],
 );
 

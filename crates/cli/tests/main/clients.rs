@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use retune_client::Client;
+use retune_client::{Client, Error, Failure, SourceOptions};
 use retune_formats::npy::{Reader, Writer};
 use retune_graph::{Elem, Shape};
 
@@ -219,4 +219,51 @@ fn frames_that_are_made_out_of_turn_enter_the_stream_in_order() {
     });
     assert_eq!(overtakings.try_iter().count(), if has_packers { 2 } else { 0 });
     local.check(CHAIN, readers, "run");
+}
+
+#[test]
+fn a_slice_moves_between_running_sources_and_no_sample_is_lost_or_doubled() {
+    const TOKENS: u64 = 1_000_000;
+    let (local, runtime) = (running("", TOKENS), tokio::runtime::Runtime::new().unwrap());
+    let (input, readers) =
+        (Reader::open(local.path("in.npy"), &CHAIN.input_shape()).unwrap(), local.read(CHAIN));
+    runtime.block_on(async {
+        let client = Client::open(local.lineup().cluster_file()).await.unwrap();
+        let take_turn = async |earliest| client.take_turn("antennas", Default::default(), earliest).await;
+        let refusal = async || take_turn(0).await.err().expect("there is nobody to succeed").to_string();
+        assert!(refusal().await.contains("never had a source"));
+        let _fixed = client.source("antennas", Default::default()).await.unwrap();
+        assert!(refusal().await.contains("can be moved"));
+
+        let options = SourceOptions { is_movable: true, ..Default::default() };
+        let mut source = client.source("antennas", options).await.unwrap();
+        for ahead in [0, 100_000, 0] {
+            let earliest = source.position() + ahead;
+            let send_on = async {
+                loop {
+                    let tokens = input.read(source.position()..source.position() + 1000).unwrap();
+                    if let Err(error) = source.send(tokens).await {
+                        break error;
+                    }
+                    tokio::time::sleep(Duration::from_millis(if source.position() < 500_000 {
+                        2
+                    } else {
+                        200
+                    }))
+                    .await;
+                }
+            };
+            let (ending, successor) = tokio::join!(send_on, take_turn(earliest));
+            let (successor, edge) = (successor.unwrap(), source.receipts().end_of_turn().unwrap());
+            assert!(matches!(ending, Error::Failed(Failure::HandedOver { at }) if at == edge), "{ending}");
+            assert!(
+                successor.position() == edge && edge >= earliest && source.receipts().acknowledged() == edge
+            );
+            source = successor;
+        }
+        source.send(input.read(source.position()..TOKENS).unwrap()).await.unwrap();
+        source.close().await.unwrap();
+    });
+    assert_eq!(local.status()["run"]["sources"][0]["incarnation"], 2, "a move begins no incarnation");
+    local.check(CHAIN, readers, "reference");
 }

@@ -22,6 +22,8 @@ pub(crate) trait Client {
 
     fn hear(&mut self, from: NodeId, message: Message, body: Bytes);
 
+    fn hear_leader(&mut self, _: Message) {}
+
     /// With every tick.
     fn watch(&mut self) {}
 
@@ -48,8 +50,10 @@ impl<C: Client> StateMachine for C {
     fn receive(&mut self, now: Time, link: Link, message: Message, body: Bytes) {
         let message = self.agent_mut().receive(now, link, message);
         self.apply_events();
-        if let (Link::Node(node), Some(message)) = (link, message) {
-            self.hear(node, message, body);
+        match (link, message) {
+            (Link::Node(node), Some(message)) => self.hear(node, message, body),
+            (Link::Controller, Some(message)) => self.hear_leader(message),
+            _ => {}
         }
     }
 

@@ -39,6 +39,11 @@ pub fn frame_of(graph: &Graph, input: usize, token: u64) -> u64 {
     input_position(graph, input, token).0 / graph.frame
 }
 
+/// The first frame that has no token before this one.
+pub(crate) fn frame_from(graph: &Graph, input: usize, token: u64) -> u64 {
+    token.checked_sub(1).map_or(0, |last| frame_of(graph, input, last).saturating_add(1))
+}
+
 pub fn input_shape(graph: &Graph, input: usize) -> &Shape {
     &graph[graph.inputs[input].stream].shape
 }

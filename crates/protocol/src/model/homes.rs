@@ -77,7 +77,7 @@ impl Homes {
         if self.roster != view.roster.changed {
             *self = Homes::new(&view.roster, view.roster.changed);
         }
-        let as_of = graph.map(|_| view.roster.changed.max(view.sources.changed));
+        let as_of = graph.map(|_| view.roster.changed.max(view.sources.changed).max(view.turns.changed));
         if self.parts_as_of != as_of {
             self.parts = graph
                 .filter(|_| !self.is_one_host)
@@ -90,9 +90,12 @@ impl Homes {
     fn parts_of_input(&self, view: &View, graph: &Graph) -> BTreeMap<NodeId, f64> {
         let (mut parts, total, serving) =
             (BTreeMap::new(), position_bytes(graph), view.roster.serving().count());
-        for (source, entry) in view.sources.iter().enumerate() {
+        // While a slice is handed over, it comes to both homes.
+        let draining = view.turns.edges().map(|(source, edge)| (source, edge.saturating_sub(1)));
+        for (source, frame) in (0..view.sources.len()).map(|source| (source, u64::MAX)).chain(draining) {
+            let entry = &view.sources[source];
             let (nodes, rate) =
-                (self.beside(view, u64::MAX, source), graph[graph.inputs[entry.input].stream].rate);
+                (self.beside(view, frame, source), graph[graph.inputs[entry.input].stream].rate);
             let part = source_token_bytes(graph, entry) as f64 * rate.count as f64 / rate.per as f64 / total;
             let homes = nodes.iter().filter(|&&node| view.roster.serves(node));
             // A frame whose worker is on this machine has no home copy.
@@ -138,7 +141,7 @@ impl Homes {
 
     /// The nodes that share a machine with a source, as of a frame.
     pub fn beside(&self, view: &View, frame: u64, source: SourceId) -> &[NodeId] {
-        view.source_hosts.of(frame, source).map_or(&[], |host| self.on(host))
+        view.host_of(frame, source).map_or(&[], |host| self.on(host))
     }
 
     /// The one of those whose turn it is. By rendezvous hashing, a node that comes or goes moves no other's blocks.

@@ -91,6 +91,7 @@ impl Message {
             }
             Ballot { label, .. } | Voted { label, .. } | Acknowledged { label, .. } => check_key(label.key),
             Handover { label, .. } => check_key(label.key),
+            AskToYield { earliest_frame } => check_frame(*earliest_frame),
             Release(release) => check_key(release.label.key),
             Fetch { key, .. } | Missing { key } | Kept { key, .. } => check_key(*key),
             RecoveryScan { .. } | Receiving | Elsewhere { .. } => Ok(()),
@@ -142,6 +143,10 @@ impl Request {
                 bounds.take((2 * gaps.len()).saturating_sub(1)).try_for_each(check_token)
             }
             Rejoin { at, .. } => check_token(*at),
+            Succeed { range, earliest_frame, .. } => {
+                check_axes(range.ranges().count()).and(check_frame(*earliest_frame))
+            }
+            Yield { edge, .. } => check_frame(*edge),
             Submit(submission) => check_submission(submission),
             Switch(switch) => check_switch(switch),
             Add(addition) => check_addition(addition),

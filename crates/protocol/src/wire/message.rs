@@ -389,6 +389,11 @@ pub enum Message {
         secret: Secret,
         partner: SignedReceipt,
     },
+
+    /// The leader asks a source to name an edge for a successor, with [`Request::Yield`].
+    AskToYield {
+        earliest_frame: u64,
+    },
 }
 
 /// When a block that is announced will come.

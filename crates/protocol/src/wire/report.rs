@@ -181,6 +181,8 @@ pub struct SourceReport {
     pub is_busy: bool,
     /// The first frame that it has not begun to send.
     pub next_frame: u64,
+    /// Whether it would give its turn to a successor.
+    pub is_movable: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -211,6 +211,26 @@ pub enum Request {
     },
     /// A supplier's report, which replaces its last. It is cheap enough to send often.
     Supply(Box<SupplierReport>),
+
+    /// Takes the [turn](crate::model::view::Turns) from the running source of `range`, and begins no incarnation.
+    /// Replies once that source has named an edge, which is no earlier than `earliest_frame`.
+    Succeed {
+        run: RunId,
+        input: usize,
+        range: Rectangle,
+        earliest_frame: u64,
+        needs_jury: bool,
+        host: Option<HostId>,
+        secret: Secret,
+    },
+    /// The source has begun no frame from `edge` on, and begins none until the reply. A successor may have those.
+    Yield {
+        run: RunId,
+        source: SourceId,
+        incarnation: Incarnation,
+        edge: u64,
+        secret: Secret,
+    },
 }
 
 /// What a new incarnation of a source concludes from its recovery scan.
@@ -384,7 +404,7 @@ impl Request {
         use Request::*;
         match self {
             Status | LatestStatus | Why | Stored { .. } => Right::Watch,
-            Gateway(_) | Supply(_) => Right::Feed,
+            Gateway(_) | Supply(_) | Succeed { .. } | Yield { .. } => Right::Feed,
             Open { .. } | Renew { .. } | Adopt { .. } | Fill { .. } | Rejoin { .. } | Mark { .. } => {
                 Right::Feed
             }

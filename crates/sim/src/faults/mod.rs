@@ -46,6 +46,8 @@ pub enum Target {
     Leader,
     Controller(usize),
     Source(usize),
+    /// The oldest of a source's processes, which during a move is the one that drains.
+    Predecessor(usize),
     /// Whichever started last.
     Filler,
     Consumer(usize),
@@ -164,6 +166,11 @@ pub enum Fault {
         contradicts: bool,
         zombie: Option<Duration>,
     },
+    /// Not a fault itself: a process that sends other bytes takes the source's turn, at least so many frames ahead of the clock.
+    MoveSlice {
+        feed: usize,
+        ahead: Option<u64>,
+    },
     /// A source dies and stays away. The operator may declare it absent at once, or leave that to the program.
     SourceAway {
         feed: usize,
@@ -274,26 +281,29 @@ impl World {
     fn find(&self, target: Target) -> Option<Pid> {
         let run = self.observer.runs.iter().position(|record| !record.is_stopped)?;
         let workload = &self.observer.runs[run].workload;
-        self.processes.iter().enumerate().rev().filter(|(_, process)| process.is_alive).find_map(
-            |(pid, process)| {
-                let fits = match (target, process.seat) {
-                    (Target::Node(wanted), Seat::Node(node)) => wanted % self.disks.len() == node,
-                    (Target::Leader, _) => self.control.leader == Some(pid),
-                    (Target::Source(wanted), Seat::Source { run: of, feed, .. }) => {
-                        (run, wanted % workload.feeds.len()) == (of, feed)
-                    }
-                    (Target::Consumer(wanted), Seat::Consumer { run: of, reading }) => {
-                        (run, wanted % workload.readings.len()) == (of, reading)
-                    }
-                    (Target::Controller(wanted), Seat::Controller(index)) => {
-                        wanted % self.scenario.controllers == index
-                    }
-                    (Target::Filler, Seat::Filler { .. }) => true,
-                    (target, seat) => target == Target::Operator && seat == Seat::Operator,
-                };
-                fits.then_some(pid)
-            },
-        )
+        let mut fitting =
+            self.processes.iter().enumerate().filter(|(_, process)| process.is_alive).filter_map(
+                |(pid, process)| {
+                    let fits = match (target, process.seat) {
+                        (Target::Node(wanted), Seat::Node(node)) => wanted % self.disks.len() == node,
+                        (Target::Leader, _) => self.control.leader == Some(pid),
+                        (
+                            Target::Source(wanted) | Target::Predecessor(wanted),
+                            Seat::Source { run: of, feed, .. },
+                        ) => (run, wanted % workload.feeds.len()) == (of, feed),
+                        (Target::Consumer(wanted), Seat::Consumer { run: of, reading }) => {
+                            (run, wanted % workload.readings.len()) == (of, reading)
+                        }
+                        (Target::Controller(wanted), Seat::Controller(index)) => {
+                            wanted % self.scenario.controllers == index
+                        }
+                        (Target::Filler, Seat::Filler { .. }) => true,
+                        (target, seat) => target == Target::Operator && seat == Seat::Operator,
+                    };
+                    fits.then_some(pid)
+                },
+            );
+        if matches!(target, Target::Predecessor(_)) { fitting.next() } else { fitting.next_back() }
     }
 
     fn side(&self, target: Target) -> Option<Side> {
@@ -490,6 +500,13 @@ impl World {
                     feed,
                     habit: if contradicts { Habit::Contradicts } else { Habit::Repeats },
                 });
+            }
+            Fault::MoveSlice { feed, ahead } => {
+                let Seat::Source { run, feed, .. } = self.processes[self.find(Target::Source(feed))?].seat
+                else {
+                    return None;
+                };
+                self.start(Seat::Source { run, feed, habit: Habit::Succeeds { ahead } });
             }
             Fault::SourceAway { feed, is_declared, contradicts, duration } => {
                 let pid = self.find(Target::Source(feed))?;

@@ -38,7 +38,11 @@ pub const SECRET: Secret = Secret([1; 16]);
 /// a broken source, all have the one that it knows.
 fn new_secret(world: &World) -> Secret {
     let has_rogue = world.scenario.faults.iter().any(|(_, fault)| matches!(fault, crate::Fault::Rogue(_)));
-    if has_rogue { SECRET } else { Secret((world.processes.len() as u128).to_le_bytes()) }
+    if has_rogue { SECRET } else { own_secret(world) }
+}
+
+fn own_secret(world: &World) -> Secret {
+    Secret((world.processes.len() as u128).to_le_bytes())
 }
 
 /// An index into the world's processes. It is never used again.

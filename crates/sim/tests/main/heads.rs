@@ -33,7 +33,7 @@ fn with_heads(mut scenario: Scenario) -> Scenario {
 }
 
 /// The sources send for four seconds, and every other seed's are members. Faults come so many milliseconds in.
-fn script(index: u64, faults: &[(u64, Fault)]) -> Scenario {
+pub fn script(index: u64, faults: &[(u64, Fault)]) -> Scenario {
     let mut scenario = with_heads(Scenario::without_faults(seed(index), Some(NODES), true));
     scenario.programs.truncate(1);
     let workload = &mut scenario.programs[0];

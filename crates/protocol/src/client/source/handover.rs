@@ -8,9 +8,12 @@ use retune_compiler::NodeId;
 
 use super::writer::Identity;
 use crate::agent::Agent;
+use crate::limits::MAX_FRAME;
 use crate::model::block::{Holder, Key, Label, checksum};
 use crate::settings::RETRY_INTERVAL;
 use crate::{Link, Message, Time};
+
+const NOTES_PER_TURN: u64 = u64::MAX / MAX_FRAME;
 
 #[derive(Default)]
 pub(super) struct Handover {
@@ -26,6 +29,11 @@ pub(super) struct Handover {
 }
 
 impl Handover {
+    /// The notes of a sender must rank above those of all earlier senders of its incarnation.
+    pub fn of_turn(from_frame: u64) -> Handover {
+        Handover { serial: from_frame * NOTES_PER_TURN, ..Handover::default() }
+    }
+
     pub fn found(&self) -> Option<Bytes> {
         self.found.as_ref().map(|(_, note)| note.clone())
     }

@@ -22,6 +22,7 @@ pub(super) enum Mark {
 impl Source {
     /// Fails if the source is held at a limit that will never rise.
     pub(super) fn leave_mark(&mut self) -> Result<(), Failure> {
+        let is_out_of_turn = self.is_out_of_turn();
         let (agent, Phase::Writing(writer)) = (&mut self.agent, &self.phase) else { return Ok(()) };
         let Identity { run, source, incarnation, input, secret, .. } = writer.id;
         let marks = &agent.view().marks;
@@ -51,6 +52,7 @@ impl Source {
             secret,
         };
         match &self.mark {
+            Mark::Done | Mark::Wanted { .. } | Mark::Amending(_) if is_out_of_turn => {}
             Mark::Done | Mark::Wanted { .. } | Mark::Amending(_) if is_cut_short => {
                 agent.request(mark(end, entry.note.clone(), false));
                 self.mark = Mark::Parting;

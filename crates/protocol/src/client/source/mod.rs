@@ -18,6 +18,7 @@ mod recovery_scan;
 mod released;
 mod renewal;
 mod standby;
+mod turn;
 mod writer;
 
 use std::ops::Range;
@@ -32,6 +33,7 @@ use self::filling::{Filling, Role};
 use self::handover::Handover;
 use self::mark::Mark;
 use self::opening::Phase;
+use self::turn::OwnTurn;
 use self::writer::Writer;
 use crate::agent::keep_alive::KeepAlive;
 use crate::agent::{Agent, News};
@@ -87,6 +89,7 @@ pub struct Source {
     jury_kept_under: ViewVersion,
     mark: Mark,
     handover: Handover,
+    turn: OwnTurn,
     role: Role,
     /// A fill that it ends goes on at least to this token.
     earliest_rejoin: u64,
@@ -132,6 +135,7 @@ impl Source {
             jury_kept_under: ViewVersion(0),
             mark: Mark::Done,
             handover: Handover::default(),
+            turn: OwnTurn::default(),
             role: Role::Real,
             earliest_rejoin: 0,
             filling: Filling::Undecided,
@@ -240,6 +244,10 @@ impl Source {
             let why =
                 format!("cannot begin at token {token}: the stream has only {extent}, and may have no gaps");
             self.failure = Some(Failure::Refused(why));
+        } else if token < self.turn.start {
+            let why =
+                format!("cannot begin at token {token}: this source's turn begins at {}", self.turn.start);
+            self.failure = Some(Failure::Refused(why));
         }
     }
 
@@ -255,7 +263,9 @@ impl Source {
 
     /// The same, for a caller that sets the bound anew each time.
     pub fn has_room_within(&self, most_bytes: usize) -> bool {
-        self.writer().is_some_and(|writer| self.filling == Filling::Done && writer.has_room(most_bytes))
+        let end = self.end_of_turn().unwrap_or(u64::MAX);
+        let has_room = |writer: &Writer| writer.cursor < end && writer.has_room(most_bytes);
+        self.filling == Filling::Done && self.writer().is_some_and(has_room)
     }
 
     /// The tokens to the end of the current frame. Pushing exactly a frame saves a copy.
@@ -290,7 +300,8 @@ impl Source {
 
     /// Every token before this is synced on two nodes, with the bytes that were pushed for it.
     pub fn acknowledged(&self) -> u64 {
-        self.writer().map_or(0, |writer| writer.replicated.min(writer.checked))
+        let own = self.writer().map_or(0, |writer| writer.replicated.min(writer.checked));
+        self.turn.preceded.unwrap_or(own).min(self.end_of_turn().unwrap_or(u64::MAX))
     }
 
     /// Once all is acknowledged, leaves `note` for the next incarnation, and with `end` ends the stream.
@@ -375,6 +386,9 @@ impl Source {
             return Err(Failure::Fenced);
         }
         let (agent, Phase::Writing(writer)) = (&mut self.agent, &mut self.phase) else { return Ok(()) };
+        if self.turn.is_outdated {
+            return Ok(());
+        }
         self.handover.send(agent, &writer.id);
         if let Some(end) = agent.view().sources[writer.id.source].end.filter(|&end| writer.cursor > end) {
             return Err(Failure::Refused(format!("the stream was closed after {end} tokens")));
@@ -390,6 +404,7 @@ impl Source {
             self.leave_mark()?;
             self.consider_renewal();
         }
+        self.report_drained();
         Ok(())
     }
 }
@@ -469,6 +484,12 @@ impl Client for Source {
         }
     }
 
+    fn hear_leader(&mut self, message: Message) {
+        if let Message::AskToYield { earliest_frame } = message {
+            self.turn.asked = Some(earliest_frame);
+        }
+    }
+
     fn watch(&mut self) {
         if let Phase::Writing(writer) = &mut self.phase {
             writer.copies.tick(&mut self.agent);
@@ -490,6 +511,7 @@ impl Client for Source {
             acknowledged: self.writer().map_or(0, |writer| writer.replicated),
             is_busy: self.is_busy(),
             next_frame: self.writer().map_or(0, |writer| writer.copies.next_frame()),
+            is_movable: self.turn.is_movable,
         };
         if std::mem::replace(&mut self.reported, report.acknowledged) == report.acknowledged && report.is_busy
         {

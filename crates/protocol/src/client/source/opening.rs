@@ -7,7 +7,7 @@ use super::filling::Role;
 use super::recovery_scan::{Conclusion, RecoveryScan};
 use super::writer::{Identity, Writer};
 use crate::failure::{Failure, find_endpoint, granted};
-use crate::model::frames::{input_shape, source_token_bytes};
+use crate::model::frames::{frame_from, input_shape, source_token_bytes};
 use crate::model::view::RunId;
 use crate::wire::request::{Adoption, Reply, Request};
 
@@ -34,14 +34,9 @@ impl Source {
     pub(super) fn take_over(&mut self, run: RunId) -> Result<(), Failure> {
         self.open(run)?;
         self.follow_renewal()?;
-        let Some(id) = self.phase.identity() else { return Ok(()) };
-        let entry = &self.agent.view().sources[id.source];
-        // The view can show our own renewal before the answer comes. Any other successor must end us at once, since
-        // the floor then rises over its tokens, and the writer would take them for ours.
-        let is_renewed = self.renewal.is_some() && entry.is_opened_by(id.incarnation.next(), id.secret);
-        if entry.incarnation != id.incarnation && !is_renewed {
-            return Err(if entry.is_absent { Failure::Absent } else { Failure::Fenced });
-        }
+        // Another client's incarnation must end us at once, since the floor then rises over its tokens, and the writer
+        // would take them for ours.
+        self.follow_turn()?;
         self.scan()?;
         let Phase::Adopting(request, _) = self.phase else { return Ok(()) };
         let reply = match granted(&mut self.agent, request) {
@@ -64,6 +59,7 @@ impl Source {
             if let Some(old) = self.predecessor.take() {
                 writer.resume_from(&self.agent, *old);
             }
+            writer.until_frame = self.turn.until_frame;
             self.phase = Phase::Writing(writer);
         }
     }
@@ -73,15 +69,23 @@ impl Source {
         let graph = agent.resolved.run.as_ref().expect("the run was checked").graph.clone();
         let input = find_endpoint("input", graph.inputs.iter().enumerate(), &self.input)?;
         let range = self.range.clone().unwrap_or_else(|| Rectangle::whole(input_shape(&graph, input)));
-        let secret = self.secret;
+        let (secret, needs_jury, host) = (self.secret, !self.is_member, self.host);
         let id = *request.get_or_insert_with(|| {
-            agent.request(Request::Open { run, input, range, is_filler: self.role != Role::Real, secret })
+            agent.request(match self.turn.earliest.map(|token| frame_from(&graph, input, token)) {
+                Some(earliest_frame) => {
+                    Request::Succeed { run, input, range, earliest_frame, needs_jury, host, secret }
+                }
+                None => Request::Open { run, input, range, is_filler: self.role != Role::Real, secret },
+            })
         });
         let Some(Reply::Opened { source, incarnation }) = granted(agent, id)? else { return Ok(()) };
         let unknown = || Failure::Refused("the controller opened a source that is not in its view".into());
         let token_bytes = source_token_bytes(&graph, agent.view().sources.get(source).ok_or_else(unknown)?);
         let (packing, has_jury) = (self.packing, !self.is_member);
         let id = Identity { run, graph, input, source, incarnation, secret, token_bytes, packing, has_jury };
+        if self.turn.earliest.is_some() {
+            return self.begin_turn(id);
+        }
         (self.phase, self.fenced_at) = (Phase::Scanning(id, RecoveryScan::default()), None);
         Ok(())
     }

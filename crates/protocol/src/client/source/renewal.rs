@@ -22,8 +22,9 @@ impl Source {
         let Some(jury) = &view.sources[writer.id.source].jury else { return };
         // These requests are in the name of this incarnation.
         let is_asking = matches!(self.mark, Mark::Requested(_) | Mark::Parting)
-            || matches!(self.filling, Filling::Requested(_));
-        if is_asking || self.renewal.is_some() || now < self.next_renewal {
+            || matches!(self.filling, Filling::Requested(_))
+            || self.turn.is_offered();
+        if is_asking || self.turn.preceded.is_some() || self.renewal.is_some() || now < self.next_renewal {
             return;
         }
         // Jurors that are marked down may still be voting, and a recovery scan would have to wait for them.
@@ -35,6 +36,7 @@ impl Source {
             || writer.cannot_adopt(now)
             || writer.copies.lacks_original(now);
         let is_worth_it = self.jury_kept_under != view.roster.changed
+            && !view.is_handing_over(writer.id.source)
             && view.input_end(writer.id.input) == u64::MAX
             && jury.is_worth_renewing(&view.roster, writer.id.source);
         match is_stuck || is_worth_it {
@@ -58,8 +60,8 @@ impl Source {
             Ok(Some(_)) => None,
             // When very many sources renew at once, the request log may have no room for all. The view says it too.
             Err(Failure::OutcomeUnknown) => {
-                let (entry, next) = (&self.agent.view().sources[id.source], id.incarnation.next());
-                entry.is_opened_by(next, id.secret).then_some(next)
+                let turn = self.agent.view().turn_of(id.source, id.secret);
+                turn.map(|turn| turn.incarnation).filter(|&it| it > id.incarnation)
             }
             Err(failure) => return Err(failure),
         };

@@ -74,6 +74,8 @@ pub(super) struct Writer {
     /// Frames, or their beginnings, in order.
     sealed: VecDeque<(u64, Draft)>,
     pub released: ReleasedTokens,
+    /// It begins no frame from this one on.
+    pub until_frame: u64,
     /// The last frame of zeros that it wrote, which serves for the next too.
     zeros: Option<Draft>,
 }
@@ -123,6 +125,7 @@ impl Writer {
             begun: 0,
             sealed: VecDeque::new(),
             released: ReleasedTokens::new(id.token_bytes),
+            until_frame: u64::MAX,
             zeros: None,
             found,
             claim: adopted.clone(),
@@ -323,7 +326,9 @@ impl Writer {
         let (freed, end) = (self.id.tokens(first_frame).start, agent.resolved.input_end(self.id.input));
         let released_end = freed.min(end);
         // A found block is written again first, since no node takes it after a longer one.
-        while let Some((frame, draft)) = self.sealed.front().filter(|_| self.adopting.is_empty()).cloned() {
+        while let Some((frame, draft)) = self.sealed.front().filter(|_| self.adopting.is_empty()).cloned()
+            && frame < self.until_frame
+        {
             let first = self.begun.max(self.id.tokens(frame).start);
             let tokens = first..first + (draft.content.len() / self.id.token_bytes) as u64;
             let outcome = match agent.view().sources[self.id.source].fills.overlapping(&tokens) {
@@ -362,7 +367,7 @@ impl Writer {
         self.released.pass(self.checked.max(self.extent));
 
         self.copies.drop_before(first_frame);
-        let limit = limit.0.div_ceil(self.id.graph.frame);
+        let limit = limit.0.div_ceil(self.id.graph.frame).min(self.until_frame);
         if let Some(jury) = agent.view().sources[self.id.source].jury.clone() {
             // Jurors forget the earliest frames, so strays wait for their turn.
             let last_frame = self.id.frame_of(self.checked.max(self.extent));

@@ -7,7 +7,7 @@ use retune_rights::limits::*;
 
 use super::Callers;
 use crate::controller::observed::Observed;
-use crate::model::view::{Fills, Profile, SourceEntry, Subscription, TableEntry, View};
+use crate::model::view::{Fills, Profile, SourceEntry, Subscription, TableEntry, Turns, View};
 use crate::wire::bounds::{Checked, at_most};
 use crate::wire::request::{Request, RequestError};
 use crate::{Link, Right};
@@ -52,12 +52,16 @@ pub fn check_room(view: &View, request: &Request) -> Checked {
         }
         Status | LatestStatus | Why | Stored { .. } | Gateway(_) | Supply(_) | FinishUpgrade { .. } => Ok(()),
         Confirm { .. } | Unsubscribe { .. } | Rejoin { .. } | Renew { .. } => Ok(()),
+        // A slice for whose record there is no room stays where it is.
+        Succeed { .. } | Yield { .. } => Ok(()),
     }
 }
 
 /// The same if the sources grew by so many bytes.
 pub fn check_sources(view: &View, added: usize) -> Checked {
-    let bytes = view.sources.iter().map(SourceEntry::max_bytes).sum::<usize>() + added;
+    let bytes = view.sources.iter().map(SourceEntry::max_bytes).sum::<usize>()
+        + view.turns.count() * Turns::SLICE_BYTES
+        + added;
     at_most("the size in bytes of all sources with their notes", bytes, MAX_SOURCES_BYTES)
 }
 

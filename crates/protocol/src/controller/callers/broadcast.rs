@@ -17,6 +17,7 @@ const BURST: Duration = ms(2000);
 /// Whether a broadcast is waiting, and how many more updates may be sent.
 pub(in crate::controller) struct Broadcasts {
     is_wanted: bool,
+    is_wanted_for_nodes: bool,
     budget: TokenBucket,
     /// The least that the horizon has been ahead of the input, since it was last worth a broadcast.
     horizon_lead: u64,
@@ -24,13 +25,27 @@ pub(in crate::controller) struct Broadcasts {
 
 impl Default for Broadcasts {
     fn default() -> Broadcasts {
-        Broadcasts { is_wanted: false, budget: TokenBucket::new(UPDATES_PER_SECOND, BURST), horizon_lead: 0 }
+        Broadcasts {
+            is_wanted: false,
+            is_wanted_for_nodes: false,
+            budget: TokenBucket::new(UPDATES_PER_SECOND, BURST),
+            horizon_lead: 0,
+        }
     }
 }
 
 impl Broadcasts {
     pub fn want(&mut self) {
         self.is_wanted = true;
+    }
+
+    pub fn want_for_nodes(&mut self) {
+        self.is_wanted_for_nodes = true;
+    }
+
+    /// Whether clients too are to get the next.
+    pub fn is_for_all(&self) -> bool {
+        self.is_wanted
     }
 
     /// Nodes get new marks with their heartbeats, which is soon enough unless the stream speeds up, as it does at its
@@ -44,14 +59,14 @@ impl Broadcasts {
 
     /// Whether nodes may still lack a view that changes whom to ask.
     pub fn is_waiting(&self) -> bool {
-        self.is_wanted
+        self.is_wanted || self.is_wanted_for_nodes
     }
 
     /// Whether to send one to so many callers now.
     pub fn take(&mut self, now: Time, callers: usize) -> bool {
-        let is_due = self.is_wanted && self.budget.has_credit(now);
+        let is_due = self.is_waiting() && self.budget.has_credit(now);
         if is_due {
-            self.is_wanted = false;
+            (self.is_wanted, self.is_wanted_for_nodes) = (false, false);
             self.budget.spend(now, callers);
         }
         is_due

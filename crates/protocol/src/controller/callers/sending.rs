@@ -41,6 +41,11 @@ impl Callers {
         if (new.routing() > old.routing() && !can_wait()) || new.version() == log.term_began {
             self.broadcasts.want();
         }
+        // Nodes take no block from a successor that they have not heard of. Other clients need not know.
+        let newest = |view: &View, source| view.turns.senders(source).last().map(|sender| sender.secret);
+        if new.turns.changed_since(old.version()).any(|source| newest(new, source) != newest(old, source)) {
+            self.broadcasts.want_for_nodes();
+        }
         self.broadcasts.follow_marks(&new.marks);
         if new.run_id() != old.run_id() {
             self.links.values_mut().for_each(|caller| caller.dealt = None);
@@ -49,8 +54,11 @@ impl Callers {
 
     /// Sends everybody the committed view if that is due, and then the replies that waited for it.
     pub fn broadcast(&mut self, seen: Observed) {
-        if self.broadcasts.take(seen.now, self.links.len()) {
-            self.nodes_first(|_| true).into_iter().for_each(|link| self.tell(seen, link));
+        let is_for_all = self.broadcasts.is_for_all();
+        let audience = if is_for_all { self.links.len() } else { seen.view().roster.0.len() };
+        if self.broadcasts.take(seen.now, audience) {
+            let links = self.nodes_first(|caller| is_for_all || caller.node.is_some());
+            links.into_iter().for_each(|link| self.tell(seen, link));
         }
         if !self.broadcasts.is_waiting() {
             self.announced = seen.log.committed.version();

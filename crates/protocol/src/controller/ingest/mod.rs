@@ -13,6 +13,7 @@ mod gateways;
 mod inventory_poll;
 mod silence;
 pub mod sources;
+pub mod successors;
 mod supply;
 
 use std::time::Duration;
@@ -22,6 +23,7 @@ use self::dealer::Dealer;
 use self::gateways::Gateways;
 use self::inventory_poll::InventoryPolls;
 use self::silence::Silences;
+use self::successors::Successors;
 use self::supply::Supply;
 use crate::model::block::SourceId;
 use crate::model::deals::DealLog;
@@ -38,6 +40,7 @@ pub struct Ingest {
     inventory_polls: InventoryPolls,
     gateways: Gateways,
     supply: Supply,
+    successors: Successors,
 }
 
 impl Ingest {
@@ -50,12 +53,14 @@ impl Ingest {
             inventory_polls: InventoryPolls::default(),
             gateways: Gateways::default(),
             supply: Supply::default(),
+            successors: Successors::default(),
         }
     }
 
     /// Forgets what belongs to the run that has been stopped. The dealer goes on until the stop is committed.
     pub fn end_run(&mut self) {
         (self.absences, self.silences, self.inventory_polls, self.gateways, self.supply) = Default::default();
+        self.successors = Successors::default();
     }
 
     /// Records a source's report. `has_advanced` says that more of its tokens are acknowledged than before.
@@ -80,6 +85,7 @@ impl Ingest {
 
     pub fn lost(&mut self, link: Link) {
         self.gateways.lost(link);
+        self.successors.lost(link);
     }
 }
 

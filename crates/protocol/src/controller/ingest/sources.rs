@@ -46,16 +46,18 @@ pub fn find_source(
     }
 }
 
-/// Refuses a request in the name of an incarnation, unless that is the newest and its sender opened it.
+/// Refuses a request in the name of an incarnation, unless that is the newest and its sender speaks for it.
 pub fn check_opener(seen: Observed, request: &Request) -> Result<(), RequestError> {
     let (Request::Adopt { run, source, incarnation, secret, .. }
     | Request::Fill { run, source, incarnation, secret, .. }
     | Request::Rejoin { run, source, incarnation, secret, .. }
+    | Request::Yield { run, source, incarnation, secret, .. }
     | Request::Mark { run, source, incarnation, secret, .. }) = *request
     else {
         return Ok(());
     };
-    let is_opener = source_entry(seen, run, source, incarnation)?.is_opened_by(incarnation, secret);
+    source_entry(seen, run, source, incarnation)?;
+    let is_opener = seen.view().is_sent_by(source, incarnation, secret);
     is_opener.then_some(()).ok_or_else(|| "another client has opened this source".into())
 }
 

@@ -101,8 +101,9 @@ fn sent_before(seen: Observed, version: ViewVersion) -> Option<Position> {
     let next_frames = BTreeMap::from_iter(informed.filter_map(|client| {
         let ClientReport::Source(report) = &client.report else { return None };
         let entry = view.sources.get(report.source).filter(|_| view.run_id() == Some(report.run))?;
-        let is_writer = entry.is_decided() && entry.is_opened_by(report.incarnation, report.secret);
-        is_writer.then_some((report.source, report.next_frame))
+        let turn = view.turn_in(report.source, report.incarnation, report.secret)?;
+        let is_last_writer = entry.is_decided() && turn.frames.end == u64::MAX;
+        is_last_writer.then_some((report.source, report.next_frame.max(turn.frames.start)))
     }));
     let mut frames = 0;
     for (source, entry) in view.sources.iter().enumerate() {

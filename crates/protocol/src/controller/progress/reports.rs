@@ -48,6 +48,11 @@ impl ClientReports {
         self.by_link.values()
     }
 
+    /// The same, each with its link.
+    pub fn iter(&self) -> impl Iterator<Item = (Link, &Client)> {
+        self.by_link.iter().map(|(&link, client)| (link, client))
+    }
+
     /// Those that name this subscription, in the same order.
     pub fn readers(&self, name: &str) -> impl Iterator<Item = &Client> {
         self.by_subscription.get(name).into_iter().flatten().map(|link| &self.by_link[link])

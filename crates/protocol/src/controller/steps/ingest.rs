@@ -1,4 +1,4 @@
-//! Edits the view's list of sources, and sends inventory polls and deals. The decisions are made in `ingest/`.
+//! Edits the view's list of sources and their turns, and sends inventory polls and deals. The decisions are made in `ingest/`.
 
 use std::ops::Range;
 
@@ -11,6 +11,7 @@ use crate::controller::callers::admission::check_sources;
 use crate::controller::deadlines::Cause;
 use crate::controller::ingest::disks::check_new_source;
 use crate::controller::ingest::sources::{check_gaps, check_part, credible, find_source, vouched};
+use crate::controller::ingest::successors::Successor;
 use crate::controller::log::edit;
 use crate::controller::observed::observed;
 use crate::controller::requests::{Outcome, Pending, wait_for};
@@ -18,13 +19,13 @@ use crate::limits::MAX_FILLS;
 use crate::model::block::SourceId;
 use crate::model::deals::DealCursor;
 use crate::model::frames::{frame_tokens, input_shape};
-use crate::model::view::{Jury, Roster, RunId, SourceEntry};
+use crate::model::view::{HostId, Jury, Roster, RunId, Sender, SourceEntry, Turns, View};
 use crate::wire::inventory_poll::Answer;
-use crate::wire::report::Load;
+use crate::wire::report::{ClientReport, Load};
 use crate::wire::request::{Adoption, Reply, RequestError};
 use crate::wire::secret::SecretHash;
 use crate::wire::status::describe_part;
-use crate::{Incarnation, Link, Secret, Time};
+use crate::{Incarnation, Link, Message, Secret, Time};
 
 impl Controller {
     pub(in crate::controller) fn open(
@@ -33,6 +34,7 @@ impl Controller {
         input: usize,
         range: Rectangle,
         is_filler: bool,
+        is_renewal: bool,
         secret: Secret,
     ) -> Outcome {
         self.observed().current(Some(run))?;
@@ -48,6 +50,7 @@ impl Controller {
         let entry = &mut edit!(self, sources)[source];
         (entry.incarnation, entry.last_mark, entry.is_absent) = (entry.incarnation.next(), 0, is_filler);
         entry.opener = secret.hash();
+        self.follow_incarnation(source, is_renewal);
         self.ingest.opened(self.now, source);
         // Now, so that the adoption which follows finds room in the view as soon as input has been freed.
         let (first_frame, graph) =
@@ -64,6 +67,7 @@ impl Controller {
         if entry.has_opener() && entry.end.is_none() {
             let entry = &mut edit!(self, sources)[source];
             (entry.incarnation, entry.opener) = (entry.incarnation.next(), SecretHash::default());
+            self.follow_incarnation(source, false);
         }
     }
 
@@ -85,10 +89,11 @@ impl Controller {
         self.observed().current(Some(run))?;
         let view = self.view();
         let is_worth_it = |jury: &Jury| jury.is_worth_renewing(&view.roster, source);
-        match view.sources.get(source).filter(|entry| entry.is_opened_by(incarnation, secret)) {
+        let turn = view.turn_of(source, secret).filter(|it| it.is_first && it.incarnation == incarnation);
+        match turn.map(|_| &view.sources[source]) {
             // The request may have waited for a leader, while other nodes went.
             Some(entry) if is_stuck || entry.jury.as_ref().is_some_and(is_worth_it) => {
-                self.open(run, entry.input, entry.range.clone(), entry.is_absent, secret)
+                self.open(run, entry.input, entry.range.clone(), entry.is_absent, true, secret)
             }
             _ => DONE,
         }
@@ -116,7 +121,12 @@ impl Controller {
         if write_offs.is_some() {
             self.expel_written_off();
         }
-        if let Some(hosts) = self.view().source_hosts.moved(source, host, found.from) {
+        if self.view().turns.has_moved(source) {
+            // The frames of a sender that has only renewed its jury are where they were, and so are its successor's.
+            if self.view().turns.senders(source).is_empty() {
+                self.set_moved_host(source, found.from, host);
+            }
+        } else if let Some(hosts) = self.view().source_hosts.moved(source, host, found.from) {
             *edit!(self, source_hosts) = hosts;
         }
         let jury = needs_jury.then(|| Jury::appoint(&self.view().roster, source));
@@ -154,6 +164,95 @@ impl Controller {
         entry.end = entry.end.or(end.then_some(entry.acknowledged));
         entry.is_absent &= entry.end.is_none();
         DONE
+    }
+
+    /// Replies once the successor has the turn.
+    pub(in crate::controller) fn succeed(
+        &mut self,
+        run: RunId,
+        (input, range): (usize, Rectangle),
+        successor: Successor,
+    ) -> Outcome {
+        self.observed().current(Some(run))?;
+        let source = find_source(self.observed(), input, &range)?
+            .ok_or("this slice has never had a source; open one instead")?;
+        let senders = self.view().turns.senders(source);
+        if let Some(&Sender { incarnation, .. }) = senders.iter().find(|it| it.secret == successor.secret) {
+            return Ok(Reply::Opened { source, incarnation });
+        }
+        if let Some(link) = self.ingest.await_turn(observed!(self), source, successor)? {
+            self.callers.send(link, Message::AskToYield { earliest_frame: successor.earliest_frame });
+        }
+        wait_for(Cause::Clients)
+    }
+
+    /// Replies with [`Reply::Done`] either way. The view that comes with that says whether the slice has moved.
+    pub(in crate::controller) fn yield_turn(
+        &mut self,
+        source: SourceId,
+        edge: u64,
+        secret: Secret,
+    ) -> Outcome {
+        let has_room =
+            self.view().turns.has_moved(source) || check_sources(self.view(), Turns::SLICE_BYTES).is_ok();
+        let successor = self.ingest.take_successor(observed!(self), source, edge).filter(|_| has_room);
+        let Some((successor, turn)) = successor.zip(self.view().turn_of(source, secret)) else { return DONE };
+        let sender = |secret, from_frame| Sender { secret, incarnation: turn.incarnation, from_frame };
+        *self.edit_senders(source) =
+            vec![sender(secret.hash(), turn.frames.start), sender(successor.secret, edge)];
+        self.set_moved_host(source, edge, successor.host);
+        if let Some(pending) = self.callers.take_request(successor.request) {
+            self.attempt(pending);
+        }
+        DONE
+    }
+
+    /// Ends the turns whose frames are all acknowledged.
+    pub(in crate::controller) fn end_drained_turns(&mut self) {
+        let (seen, Some(run)) = (self.observed(), &self.log.draft.run) else { return };
+        let drained = seen.view().turns.edges().filter(|&(source, edge)| {
+            let input = seen.view().sources[source].input;
+            seen.acknowledged(run, source) >= frame_tokens(&run.graph, input, edge).start
+        });
+        for (source, _) in Vec::from_iter(drained) {
+            self.edit_senders(source).remove(0);
+            self.ingest.opened(self.now, source);
+            // The successor numbers its requests afresh.
+            if self.view().sources[source].last_mark > 0 {
+                edit!(self, sources)[source].last_mark = 0;
+            }
+        }
+    }
+
+    /// A new incarnation fences both senders. But if the first `has_renewed` its jury, the second keeps its place, and
+    /// renews in its turn.
+    fn follow_incarnation(&mut self, source: SourceId, has_renewed: bool) {
+        if !self.view().turns.senders(source).is_empty() {
+            let (incarnation, senders) = (self.view().sources[source].incarnation, self.edit_senders(source));
+            if has_renewed { senders[0].incarnation = incarnation } else { senders.clear() }
+        }
+    }
+
+    fn set_moved_host(&mut self, source: SourceId, from_frame: u64, host: Option<HostId>) {
+        let (version, first_frame) = (self.log.next(), self.view().marks.first_frame);
+        edit!(self, turns).set_host(version, source, (from_frame, host), first_frame);
+    }
+
+    fn edit_senders(&mut self, source: SourceId) -> &mut Vec<Sender> {
+        let version = self.log.next();
+        edit!(self, turns).edit_senders(version, source)
+    }
+
+    /// Tells a successor at once that its predecessor has drained, since its caller waits for acknowledgements.
+    pub(in crate::controller) fn announce_drained_turns(&mut self, old: &View) {
+        let drained = old.turns.edges().filter(|&(source, _)| !self.log.committed.is_handing_over(source));
+        for (source, _) in drained {
+            for (link, client) in self.progress.clients().iter() {
+                if matches!(&client.report, ClientReport::Source(report) if report.source == source) {
+                    self.callers.tell(observed!(self), link);
+                }
+            }
+        }
     }
 
     /// A new process must not vote, since it does not know how the last one did.

@@ -38,7 +38,7 @@ impl Controller {
                     source.acknowledged,
                 )
                 .is_ok()
-                    && self.view().sources[source.source].is_opened_by(source.incarnation, source.secret) =>
+                    && self.view().is_sent_by(source.source, source.incarnation, source.secret) =>
             {
                 let believed = source.acknowledged.min(credible(self.observed(), source.source));
                 let has_advanced = self.progress.acknowledge(source.source, believed);

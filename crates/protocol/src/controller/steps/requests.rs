@@ -8,6 +8,7 @@ use crate::controller::callers::admission::check_room;
 use crate::controller::deadlines::Cause;
 use crate::controller::decisions::Decisions;
 use crate::controller::ingest::sources::check_opener;
+use crate::controller::ingest::successors::Successor;
 use crate::controller::log::edit;
 use crate::controller::membership::leaving::{
     may_wait_for_repair, nodes_to_drain, selected_nodes, wait_of_drain,
@@ -17,7 +18,7 @@ use crate::controller::plans::orders::{committed_switch, nodes_for};
 use crate::controller::progress::history::is_history_saved;
 use crate::controller::requests::{NotDone, Outcome, Pending, check_run, wait_for};
 use crate::controller::submission::Accepted;
-use crate::model::view::{ClusterVersion, State};
+use crate::model::view::{ClusterVersion, State, Turns};
 use crate::wire::request::{Reply, Request, RequestError, Submission};
 use crate::{Right, ViewVersion};
 
@@ -153,11 +154,20 @@ impl Controller {
             }
             Request::DeclareAbsent { input, range } => self.declare_absent(input, range),
             Request::Open { run, input, range, is_filler, secret } => {
-                self.open(run, input, range, is_filler, secret)
+                self.open(run, input, range, is_filler, false, secret)
             }
             Request::Renew { run, source, incarnation, is_stuck, secret } => {
                 self.renew(run, (source, incarnation), is_stuck, secret)
             }
+            Request::Succeed { run, input, range, earliest_frame, needs_jury, host, secret } => {
+                let (request, secret) = ((pending.link, pending.id), secret.hash());
+                self.succeed(
+                    run,
+                    (input, range),
+                    Successor { request, secret, host, earliest_frame, needs_jury },
+                )
+            }
+            Request::Yield { source, edge, secret, .. } => self.yield_turn(source, edge, secret),
             Request::Fill { run, source, incarnation, gaps, .. } => {
                 self.fill(run, source, incarnation, &gaps)
             }
@@ -288,6 +298,7 @@ impl Controller {
         *edit!(self, is_stopping) = false;
         edit!(self, sources).clear();
         *edit!(self, source_hosts) = Default::default();
+        *edit!(self, turns) = Turns::cleared(self.log.next());
         edit!(self, tables).clear();
         *edit!(self, inheritance) = Default::default();
         edit!(self, subscriptions).clear();

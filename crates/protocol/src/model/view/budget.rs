@@ -5,8 +5,9 @@
 use retune_graph::Rectangle;
 use retune_rights::limits::*;
 
+use super::turns::MAX_HOSTS;
 use super::{
-    Adopted, Fills, Jury, MAX_JURORS, Placements, Profile, SourceEntry, Subscription, TableEntry, View,
+    Adopted, Fills, Jury, MAX_JURORS, Placements, Profile, SourceEntry, Subscription, TableEntry, Turns, View,
 };
 use crate::SecretHash;
 use crate::wire::bounds::{Checked, at_most, check_packed_run, encoded_bytes};
@@ -47,6 +48,12 @@ impl SourceEntry {
     }
 }
 
+impl Turns {
+    /// The most that one slice takes, of the budget of the sources.
+    pub(crate) const SLICE_BYTES: usize =
+        2 * NUMBER + 2 * (size_of::<SecretHash>() + 2 * NUMBER) + MAX_HOSTS * (NUMBER + 5);
+}
+
 impl Subscription {
     pub(crate) fn max_bytes(name: &str, slice: &retune_graph::Slice) -> usize {
         encoded_bytes(&(name, slice)) + 3 * NUMBER + 1
@@ -81,6 +88,7 @@ impl View {
             placements,
             sources,
             source_hosts,
+            turns,
             tables,
             inheritance,
             subscriptions,
@@ -97,7 +105,7 @@ impl View {
         at_most("the size of the amendments", encoded_bytes(&**amendments), MAX_AMENDMENTS_BYTES)?;
         at_most("the size of the plans", encoded_bytes(&**plans), MAX_PLANS_BYTES)?;
         placements.check_budget()?;
-        at_most("the size of the sources", encoded_bytes(&**sources), MAX_SOURCES_BYTES)?;
+        at_most("the size of the sources", encoded_bytes(&(&**sources, &**turns)), MAX_SOURCES_BYTES)?;
         at_most("the size of the sources' hosts", encoded_bytes(&**source_hosts), MAX_SOURCE_HOSTS_BYTES)?;
         at_most(
             "the size of the table versions",

@@ -1,4 +1,4 @@
-//! Delta encoding for the two sections that grow with the cluster: the roster and the plans.
+//! Delta encoding for the sections that grow with the cluster and change often: the roster, the plans and the turns.
 //!
 //! Every node gets every update. If one node's death sent the whole roster to all the others, the leader's traffic
 //! would grow with the square of the cluster, just when it has the most to do.
@@ -41,7 +41,7 @@ impl Plans {
 }
 
 impl Update {
-    /// Leaves out the members and the plans that the receiver has, and packs the other plans.
+    /// Leaves out the members, turns and plans that the receiver has, and packs the other plans.
     pub(super) fn abridge(&mut self) {
         let since = self.since;
         if let Some(roster) = &self.roster {
@@ -51,6 +51,9 @@ impl Update {
                 self.members = Some(Section { changed: roster.changed, value: Arc::new(members) });
                 self.roster = None;
             }
+        }
+        if let Some(turns) = &mut self.turns {
+            turns.value = Arc::new(turns.abridged(since));
         }
         if let Some(plans) = &mut self.plans {
             let (plans, mut new) = (plans.edit(plans.changed), Vec::new());
@@ -72,6 +75,9 @@ impl Update {
                     None => roster.push(member),
                 }
             }
+        }
+        if let Some(turns) = &mut self.turns {
+            turns.edit(turns.changed).expand(&have.turns);
         }
         if let (Some(plans), Some(PackedPlans { new, basis })) = (&mut self.plans, self.packed.take()) {
             let plans = plans.edit(plans.changed);

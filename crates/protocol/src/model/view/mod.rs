@@ -27,6 +27,7 @@ mod source_hosts;
 mod spread;
 mod table_hash;
 mod term_history;
+mod turns;
 
 use std::ops::Deref;
 use std::sync::Arc;
@@ -60,6 +61,7 @@ pub use run::*;
 pub use source_hosts::*;
 pub use spread::*;
 pub use term_history::*;
+pub use turns::*;
 
 /// A part of the view that is stored and sent only when it changes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -162,6 +164,7 @@ sections! {
     placements: Placements,
     sources: Vec<SourceEntry>,
     source_hosts: SourceHosts,
+    turns: Turns,
     tables: Vec<TableEntry>,
     inheritance: Inheritance,
     subscriptions: Vec<Subscription>,

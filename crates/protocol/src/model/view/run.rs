@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{Adoptions, Fills, Jury, PackedPlan, PackedProgram};
 use crate::model::block::{Hash, TABLE_CHUNK};
 use crate::wire::request::Target;
-use crate::{Epoch, Incarnation, Secret, SecretHash, ViewVersion};
+use crate::{Epoch, Incarnation, SecretHash, ViewVersion};
 
 /// Drawn at random for each submission, so that nothing of an earlier run is ever believed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -135,7 +135,7 @@ pub struct SourceEntry {
     pub input: usize,
     pub range: Rectangle,
     pub incarnation: Incarnation,
-    /// Of the client that opened it.
+    /// Of the client that opened it. [`Turns`](super::Turns) may say that others send it by now.
     pub opener: SecretHash,
     pub adoptions: Adoptions,
     /// Of the newest incarnation that may write, unless that is a member.
@@ -155,11 +155,6 @@ impl SourceEntry {
     /// One that no incarnation has opened yet.
     pub(crate) fn new(input: usize, range: impl Into<Rectangle>) -> SourceEntry {
         SourceEntry { input, range: range.into(), ..SourceEntry::default() }
-    }
-
-    /// Whether its newest incarnation is this one, and was opened with this secret.
-    pub(crate) fn is_opened_by(&self, incarnation: Incarnation, secret: Secret) -> bool {
-        self.incarnation == incarnation && self.opener == secret.hash()
     }
 
     /// It has none before a client first opens it, and after the leader has fenced it.

@@ -1,4 +1,4 @@
-//! The host that each source runs on, from which everybody works out its [home](crate::model::homes).
+//! The host that each slice was opened on, until it is [moved](super::Turns), from which everybody works out its [home](crate::model::homes).
 
 use std::collections::BTreeMap;
 
@@ -32,7 +32,7 @@ struct Location {
 
 impl SourceHosts {
     /// The host from which a source has sent a frame, or will.
-    pub fn of(&self, frame: u64, source: SourceId) -> Option<HostId> {
+    pub(super) fn of(&self, frame: u64, source: SourceId) -> Option<HostId> {
         self.0.get(&source).and_then(|it| if frame >= it.from_frame { it.host } else { it.previous })
     }
 

@@ -20,8 +20,7 @@ impl Storage {
         body: Bytes,
     ) {
         let Key::Handover { source, incarnation, .. } = label.key else { return };
-        let is_opener =
-            cx.agent.view().sources.get(source).is_some_and(|it| it.is_opened_by(incarnation, secret));
+        let is_opener = cx.agent.view().turn_in(source, incarnation, secret).is_some();
         if is_opener && body.len() <= MAX_HANDOVER_BYTES {
             // The newest stays until a newer one is synced.
             for old in Vec::from_iter(self.handovers(source).rev().skip(1)) {

@@ -28,8 +28,7 @@ pub(super) struct Respondent {
 
 impl Storage {
     pub(super) fn hear_source(&mut self, cx: &Context, report: &SourceReport) {
-        let entry = cx.agent.view().sources.get(report.source);
-        let is_latest = entry.is_some_and(|entry| entry.is_opened_by(report.incarnation, report.secret));
+        let is_latest = cx.agent.view().is_sent_by(report.source, report.incarnation, report.secret);
         if report.is_busy && is_latest && cx.is_current(report.run) {
             self.respondent.waiting.insert(report.source, cx.agent.now);
         }

@@ -108,7 +108,11 @@ impl Storage {
             return cx.agent.send(from, Message::Refused { label, why: Refusal::Fenced });
         }
         let (Some(me), Some(jury)) = (cx.agent.me, &entry.jury) else { return };
-        if jury.has_seat(me) && entry.is_opened_by(label.incarnation, secret) {
+        if cx.agent.view().turn_of(source, secret).is_none() {
+            // It may be a successor of which we have yet to hear.
+            cx.agent.need_view(from, cx.agent.view().version().next());
+            cx.agent.send(from, Message::Voted { label, vote: None });
+        } else if jury.has_seat(me) && self.is_opener(cx, label, secret) {
             let content = body.map(|body| label.content(&body, label.len));
             if self.juror.agrees(label, content.as_ref()) {
                 cx.agent.send(from, Message::Voted { label, vote: Some(self.receipt_key.vote(label, me)) });

@@ -378,6 +378,8 @@ impl Storage {
             || view.source_hosts.changed != old.source_hosts.changed
         {
             self.review(&cx.agent, 0..u64::MAX);
+        } else if let Some(frame) = view.first_moved_frame(old) {
+            self.review(&cx.agent, frame..u64::MAX);
         }
     }
 

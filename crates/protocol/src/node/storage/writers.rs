@@ -2,7 +2,8 @@
 //!
 //! Any two nodes can acknowledge a block, so a third cannot see that a frame has bytes already. It knows from the view:
 //!
-//! - Only the client that opened the newest incarnation may write, which it proves by its [`Secret`].
+//! - Only the client that has the frame's [turn](crate::model::view::Turns) in the newest incarnation may write,
+//!   which it proves by its [`Secret`].
 //! - It may write only once the controller has checked and recorded how many tokens it inherited.
 //! - It must repeat those tokens, so a node that lacks them first fetches a copy to compare them with.
 //! - For any other tokens it needs the votes of its [`Jury`](crate::model::view::Jury).
@@ -120,7 +121,11 @@ impl Storage {
         let Write { label, secret, votes, partner, head, is_intact, body } = write;
         self.received(cx, from, label);
         let outcome = match self.check_write(cx, from, label) {
-            Ok(()) | Err(Refusal::NoCopy) if !self.is_opener(cx, label, secret) => Err(Refusal::NotNow),
+            Ok(()) | Err(Refusal::NoCopy) if !self.is_opener(cx, label, secret) => {
+                // It may be a successor of which we have yet to hear.
+                cx.agent.need_view(from, cx.agent.view().version().next());
+                Err(Refusal::NotNow)
+            }
             Ok(()) if is_intact && !self.is_true_label(cx, from, label, &body) => Err(Refusal::NotNow),
             Ok(()) if cx.clients.contains(from) && !self.is_agreed(cx, label, &votes) => Err(Refusal::NotNow),
             outcome => outcome,
@@ -229,8 +234,10 @@ impl Storage {
     }
 
     pub(super) fn is_opener(&self, cx: &Context, label: Label, secret: Secret) -> bool {
-        let Key::Input { source, .. } = label.key else { return false };
-        cx.agent.view().sources.get(source).is_some_and(|it| it.is_opened_by(label.incarnation, secret))
+        let Key::Input { frame, source } = label.key else { return false };
+        let turn = cx.agent.view().turn_in(source, label.incarnation, secret);
+        // The first sender may have to adopt what its predecessors wrote.
+        turn.is_some_and(|turn| frame < turn.frames.end && (turn.is_first || frame >= turn.frames.start))
     }
 
     /// Whether we have yet to hear that the block's incarnation may write.

@@ -66,7 +66,7 @@ fn source_progress(seen: Observed, run: &ResolvedRun, source: SourceId) -> Sourc
     let is_it = |client: &&Client| {
         matches!(&client.report, ClientReport::Source(report)
                 if (report.run, report.source) == (run.id, source)
-                    && [0, 1].into_iter().any(|step| entry.is_opened_by(report.incarnation.wrapping_add(step), report.secret)))
+                    && seen.view().turn_of(source, report.secret).is_some_and(|turn| turn.is_first))
     };
     SourceProgress {
         input: entry.input,

@@ -169,8 +169,8 @@ fn fed_slices(seen: Observed, run: &ResolvedRun) -> BTreeSet<SourceId> {
     let heard = seen.progress.clients().values().filter(|client| seen.now < client.heard + timeout);
     let fed = heard.filter_map(|client| {
         let ClientReport::Source(report) = &client.report else { return None };
-        let entry = view.sources.get(report.source).filter(|it| report.run == run.id && !it.is_absent)?;
-        entry.is_opened_by(report.incarnation, report.secret).then_some(report.source)
+        view.sources.get(report.source).filter(|it| report.run == run.id && !it.is_absent)?;
+        view.is_sent_by(report.source, report.incarnation, report.secret).then_some(report.source)
     });
     fed.collect()
 }
