@@ -139,7 +139,28 @@ def frames_table(machines: dict[Path, dict[str, float]], since: float, until: fl
     named = (f"{it.name} ({count}; {machines[it]['stolen']:.1f} cores stolen)" for it, count in workers)
     yield f"\nThe last 1% are {len(slowest)} frames. Their workers: {', '.join(named)}."
     sources = Counter(it["last source"] for it in slowest).most_common(6)
-    yield f"The sources of their last blocks: {', '.join(f'{it} ({count})' for it, count in sources)}."
+    yield f"The slices of their last blocks: {', '.join(f'{it} ({count})' for it, count in sources)}."
+
+
+def moves_table(machines: dict[Path, dict[str, float]], since: float, until: float) -> Iterator[str]:
+    """Each supplier notes the slices that it takes over."""
+    turns = sorted(
+        (entry["at"], entry["event"]["adopted"]["source"], folder)
+        for folder in machines
+        for file in folder.glob("source*.jsonl")
+        for entry in map(json.loads, (line for line in file.read_text().splitlines() if '"adopted"' in line))
+    )
+    senders: dict[int, Path] = {}
+    rows = []
+    for at, source, folder in turns:
+        if since <= at <= until and senders.get(source, folder) != folder:
+            ends = (f"{it.name} | {machines[it].get('stolen', 0):.1f}" for it in (senders[source], folder))
+            rows.append(f"| {at:.1f} | {source} | {' | '.join(ends)} |")
+        senders[source] = folder
+    if rows:
+        yield f"\n{len(rows)} slices moved.\n"
+        yield "| second | slice | from | cores stolen | to | cores stolen |\n|--:|--:|---|--:|---|--:|"
+        yield from rows
 
 
 def table(records: Path, since: float, until: float) -> None:
@@ -147,6 +168,7 @@ def table(records: Path, since: float, until: float) -> None:
     every = {it.parent: rates(it.parent, start + since, start + until) for it in records.rglob("spent.json")}
     machines = {folder: it for folder, it in every.items() if "node" in it}
     print(*machines_table(machines), *frames_table(machines, start + since, start + until), sep="\n")
+    print(*moves_table(every, since, until), sep="\n")
     for role in ("controller", "consumer"):
         print(f"The busiest {role} took {max(it.get(role, 0) for it in every.values()):.2f} cores.")
 

@@ -18,7 +18,7 @@ def test_the_standard_chain_keeps_up_with_the_whole_array(tmp_path):
     """It has all the antennas, channels and beams, on two nodes in place of 200. The sources send as fast as output comes."""
     scenario = tmp_path / "scenario.toml"
     scenario.write_text(
-        f'extends = "{SCENARIO}"\ncluster = {{ nodes = 2, pinned = false, disk = "1GB" }}\n'
+        f'extends = "{SCENARIO}"\ncluster = {{ nodes = 2, suppliers = 0, pinned = false, disk = "1GB" }}\n'
         "sources = [{ count = 2 }]\nconsumers = [{}]\n"
     )
     words = [RETUNE, "bench", scenario, "--rate=flat-out", "--hold=3", "--seed=1", "--json", "--records", tmp_path / "records"]

@@ -147,7 +147,7 @@ impl Error {
 
     /// Whether a source has ended only because another now sends its slice.
     pub fn is_slice_taken(&self) -> bool {
-        matches!(self, Error::Failed(Failure::Fenced))
+        matches!(self, Error::Failed(Failure::Fenced | Failure::HandedOver { .. }))
     }
 
     pub(crate) fn gap(end: u64, start: u64) -> Error {

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use retune_graph::{Graph, Rectangle, Slice};
 use retune_protocol::frames::input_shape;
 use retune_protocol::request::{Reply, Request};
-use retune_protocol::supply::{Order, REPORT_INTERVAL, SupplierReply, SupplierReport};
+use retune_protocol::supply::{Order, REPORT_INTERVAL, SupplierReply, SupplierReport, Takeover};
 use retune_protocol::view::RunId;
 use retune_protocol::{Packing, Source as StateMachine};
 use tokio::sync::mpsc;
@@ -71,7 +71,8 @@ struct Reporter {
     report: SupplierReport,
     standby: Option<Arc<Driver<StateMachine>>>,
     duties: Vec<Duty>,
-    openings: JoinSet<()>,
+    /// Each says whether it got its slice.
+    openings: JoinSet<bool>,
     sources: mpsc::Sender<Result<Source>>,
 }
 
@@ -141,10 +142,16 @@ impl Reporter {
             if self.standby.is_none() {
                 self.standby = Some(self.new_standby());
             }
-            tokio::select! {
-                () = tokio::time::sleep(REPORT_INTERVAL) => {}
-                Some(_) = self.openings.join_next() => {}
-            }
+            // A success is reported at once. A failure is not, since its order would come again.
+            let success = async {
+                while let Some(outcome) = self.openings.join_next().await {
+                    if outcome.is_ok_and(|is_open| is_open) {
+                        return;
+                    }
+                }
+                std::future::pending().await
+            };
+            _ = tokio::time::timeout(REPORT_INTERVAL, success).await;
             reply = match self.exchange().await {
                 Err(Error::Unreachable { .. } | Error::OutcomeUnknown(_)) => SupplierReply::default(),
                 Err(error) => return self.sources.send(Err(error)).await.unwrap_or_default(),
@@ -186,7 +193,7 @@ impl Reporter {
         let slice = SliceId { input: self.report.input, range: order.slice.clone() };
         driver.act(|source| source.assign(&order, self.options.packing_of(&self.graph, &slice)));
         let (client, graph, options) = (self.client.clone(), self.graph.clone(), self.options.clone());
-        let (source, sources) = (Arc::downgrade(&driver), self.sources.clone());
+        let (source, sources, takeover) = (Arc::downgrade(&driver), self.sources.clone(), order.takeover);
         let opening = self.openings.spawn(async move {
             let open = async {
                 let mut source = client.finish_opening(driver, graph, slice, &options).await?;
@@ -194,8 +201,15 @@ impl Reporter {
             };
             match open.await {
                 // The leader sees that the order came to nothing, and gives another.
-                Err(error) if is_passing(&error) => tracing::info!(%error, "did not get a slice"),
-                outcome => _ = sources.send(outcome).await,
+                Err(error) if takeover == Takeover::AtEdge || is_passing(&error) => {
+                    tracing::info!(%error, "did not get a slice");
+                    false
+                }
+                Err(error) => {
+                    _ = sources.send(Err(error)).await;
+                    false
+                }
+                Ok(source) => sources.send(Ok(source)).await.is_ok(),
             }
         });
         self.duties.push(Duty { order, source, opening });

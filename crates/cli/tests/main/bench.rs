@@ -105,6 +105,7 @@ scenarios![
     old_disks,
     flipped_bits,
     clients,
+    suppliers,
     everything_killed,
     control,
     updates,

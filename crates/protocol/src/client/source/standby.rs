@@ -2,7 +2,7 @@
 
 use super::Source;
 use crate::Packing;
-use crate::wire::supply::{Order, OrderId, Sending};
+use crate::wire::supply::{Order, OrderId, Sending, Takeover};
 
 impl Source {
     /// Makes it wait for [`Source::assign`].
@@ -19,7 +19,10 @@ impl Source {
     pub fn assign(&mut self, order: &Order, packing: Packing) {
         assert!(self.is_standby, "a source has one slice for life");
         (self.range, self.packing) = (Some(order.slice.clone()), packing);
-        (self.is_standby, self.dirty) = (false, true);
+        (self.is_standby, self.turn.is_movable, self.dirty) = (false, true, true);
+        if order.takeover == Takeover::AtEdge {
+            self.succeed(0);
+        }
     }
 
     /// The frames before its caller's position, less one for each that is not acknowledged. Unlike
@@ -30,7 +33,7 @@ impl Source {
 
     /// What a supplier that has assigned it on this order reports of it. `None` unless it is to go on sending.
     pub fn sending(&self, order: OrderId) -> Option<Sending> {
-        let slice = self.range.clone().filter(|_| self.failure.is_none())?;
+        let slice = self.range.clone().filter(|_| self.failure.is_none() && self.end_of_turn().is_none())?;
         Some(Sending { order, slice, stored_frames: self.stored_frames() })
     }
 }

@@ -71,8 +71,12 @@ impl Ground for InputGround<'_> {
         self.fed.contains(&slice)
     }
 
-    fn is_handing_over(&self, _: SourceId) -> bool {
-        false
+    fn is_handing_over(&self, slice: SourceId) -> bool {
+        self.seen.view().is_handing_over(slice)
+    }
+
+    fn acknowledged(&self, slice: SourceId) -> u64 {
+        self.seen.acknowledged(self.seen.running(), slice)
     }
 
     fn reaches(&self, supplier: SupplierId, slice: SourceId) -> bool {

@@ -19,7 +19,7 @@ use crate::wire::supply::{OrderId, REPORT_INTERVAL, Takeover};
 const PATIENCE: Duration = REPORT_INTERVAL.saturating_mul(3);
 /// One that makes up this much of a second in each second is recovering from a pause, or from its predecessor's backlog.
 const RECOVERY_RATE: f64 = 0.25;
-/// The time that a move has. It doubles with each rescue in a row, so that one ends however slow the cluster is.
+/// The time that a supplier has to take a slice up, and that a handover may stand still. It doubles with each rescue in a row, so that one ends however slow the cluster is.
 const MOVE_TIMEOUT: Duration = ms(5000);
 const MAX_DOUBLINGS: u32 = 4;
 /// A host that was late, or failed to take a slice, takes no load from others for this long. Once relieved it looks calm.
@@ -43,6 +43,8 @@ pub trait Ground {
     fn is_fed(&self, slice: SourceId) -> bool;
     /// Whether an earlier source of the slice has yet to finish.
     fn is_handing_over(&self, slice: SourceId) -> bool;
+    /// How many of its tokens are, without a gap.
+    fn acknowledged(&self, slice: SourceId) -> u64;
     fn reaches(&self, supplier: SupplierId, slice: SourceId) -> bool;
     /// How well the nodes there keep up, from 0 to 1. `None` if it has none.
     fn fitness(&self, host: HostId) -> Option<f64>;
@@ -97,11 +99,16 @@ struct Spell {
     beyond: Duration,
 }
 
-/// When a slice last had a source that was heard, and when it was last not being handed over.
+/// How a slice is looked after.
 #[derive(Clone, Copy)]
 struct Care {
+    /// When its source was last heard.
     fed: Time,
-    settled: Time,
+    is_handing_over: bool,
+    acknowledged: u64,
+    /// Since when a handover has stood still, behind the median slice. One that is only slow, or waits for what the
+    /// others wait for, would take longer still if it were fenced.
+    stuck_since: Option<Time>,
 }
 
 /// For the suppliers of one input.
@@ -134,7 +141,7 @@ impl Move {
     }
 
     fn is_overdue(&self, now: Time) -> bool {
-        now >= self.ordered + MOVE_TIMEOUT * (1 << self.rescues.min(MAX_DOUBLINGS))
+        !self.is_taken && now >= self.ordered + MOVE_TIMEOUT * (1 << self.rescues.min(MAX_DOUBLINGS))
     }
 }
 
@@ -164,9 +171,10 @@ impl Spell {
         Some(Spell { last, beyond: before.beyond + beyond, ..before })
     }
 
-    /// It takes three reports, so a silence adds nothing.
+    /// It takes three reports, or two that show it falling further behind, so one pause proves nothing.
     fn is_proven(&self, tolerance: Duration) -> bool {
-        self.last.0 >= self.first.0 + REPORT_INTERVAL * 3 / 2 && self.beyond >= 2 * tolerance
+        let is_growing = self.last.0 > self.first.0 && self.last.1 >= self.first.1 + tolerance;
+        (is_growing || self.last.0 >= self.first.0 + REPORT_INTERVAL * 3 / 2) && self.beyond >= 2 * tolerance
     }
 
     /// The part of its load that the supplier fails to carry.
@@ -248,7 +256,8 @@ impl Policy {
         late.sort_by_key(|(_, spell)| Reverse(spell.last.1));
         for (id, spell) in late {
             self.shunned.insert(self.suppliers[&id].reading.host, now);
-            if self.moving.len() <= self.suppliers.len() / SUPPLIERS_PER_MOVE && self.is_settled(now, id) {
+            let untaken = self.moving.values().filter(|it| !it.is_taken).count();
+            if untaken <= self.suppliers.len() / SUPPLIERS_PER_MOVE && self.is_settled(now, id) {
                 let relief = self.relief(now, id, spell.shortfall(), ground);
                 relief.iter().for_each(|&it| self.begin(it));
                 moves.extend(relief);
@@ -266,11 +275,16 @@ impl Policy {
         let alive = || self.suppliers.values().filter(|it| it.is_alive(now));
         self.usual_lateness = median(alive().filter_map(Supplier::lateness), Ord::cmp).unwrap_or_default();
         self.usual_fitness = median(alive().filter_map(|it| it.fitness.get()), f64::total_cmp).unwrap_or(1.0);
+        let usual = median(ground.open_slices().map(|slice| ground.acknowledged(slice)), |a, b| b.cmp(a));
         let care = |slice| {
             let old = self.slices.get(&slice);
             let fed = old.filter(|_| !ground.is_fed(slice)).map_or(now, |it| it.fed);
-            let settled = old.filter(|_| ground.is_handing_over(slice)).map_or(now, |it| it.settled);
-            (slice, Care { fed, settled })
+            let (is_handing_over, acknowledged) = (ground.is_handing_over(slice), ground.acknowledged(slice));
+            let stuck = old.filter(|it| {
+                is_handing_over && it.acknowledged == acknowledged && Some(acknowledged) < usual
+            });
+            let stuck_since = stuck.map(|it| it.stuck_since.unwrap_or(now));
+            (slice, Care { fed, is_handing_over, acknowledged, stuck_since })
         };
         self.slices = ground.open_slices().map(care).collect();
         self.shunned.retain(|_, since| now < *since + SHUNNING);
@@ -302,7 +316,8 @@ impl Policy {
 
     fn needs_rescue(&self, now: Time, slice: SourceId) -> bool {
         let (care, under_way) = (self.slices[&slice], self.moving.get(&slice));
-        let is_abandoned = now >= care.fed + PATIENCE || now >= care.settled + MOVE_TIMEOUT;
+        let is_abandoned =
+            now >= care.fed + PATIENCE || care.stuck_since.is_some_and(|it| now >= it + MOVE_TIMEOUT);
         under_way.is_some_and(|it| it.is_overdue(now))
             || (is_abandoned && under_way.is_none_or(|it| it.takeover() == Takeover::AtEdge))
     }
@@ -343,7 +358,7 @@ impl Policy {
     fn is_settled(&self, now: Time, id: SupplierId) -> bool {
         let supplier = &self.suppliers[&id];
         let is_steady = |it: &Claim| {
-            let is_whole = self.slices.get(&it.slice).is_some_and(|care| care.settled == now);
+            let is_whole = self.slices.get(&it.slice).is_some_and(|care| !care.is_handing_over);
             it.lateness.is_some() && is_whole && !self.moving.contains_key(&it.slice)
         };
         supplier.is_alive(now)
@@ -384,7 +399,7 @@ impl Policy {
     }
 }
 
-/// The lower of the two in the middle, so that one of two suppliers can be late.
+/// The first of the two in the middle, so that one of two suppliers can be late.
 fn median<T: Copy>(values: impl Iterator<Item = T>, order: fn(&T, &T) -> Ordering) -> Option<T> {
     let mut values = Vec::from_iter(values);
     let middle = values.len().checked_sub(1)? / 2;

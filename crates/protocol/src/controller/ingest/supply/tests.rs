@@ -34,6 +34,8 @@ struct Slice {
     /// In seconds of the stream.
     backlog: f64,
     is_handing_over: bool,
+    /// Only the tests of handovers move it.
+    acknowledged: u64,
 }
 
 struct Array {
@@ -57,6 +59,10 @@ impl Ground for Array {
 
     fn is_handing_over(&self, slice: SourceId) -> bool {
         self.slices[slice].is_handing_over
+    }
+
+    fn acknowledged(&self, slice: SourceId) -> u64 {
+        self.slices[slice].acknowledged
     }
 
     fn reaches(&self, supplier: SupplierId, slice: SourceId) -> bool {
@@ -94,6 +100,7 @@ impl Model {
             order: OrderId::FIRST,
             backlog: 0.0,
             is_handing_over: false,
+            acknowledged: 0,
         });
         let array = Array { now: Time::ZERO, hosts: hosts.collect(), slices: slices.collect() };
         let mut model = Model { array, policy: Policy::default(), moves: vec![], noise: ms(20), rng: Rng(1) };
@@ -251,10 +258,15 @@ fn rescues_that_come_to_nothing_pass_to_others_ever_more_slowly() {
 }
 
 #[test]
-fn a_handover_that_never_ends_is_rescued_though_this_leader_did_not_order_it() {
+fn a_handover_is_rescued_only_if_it_stands_still_behind_the_others() {
     let mut model = Model::new(&[3, 3]);
     model.array.slices[0].is_handing_over = true;
-    model.run(4000);
+    model.run(20_000);
+    model.array.slices[1].acknowledged = 100;
+    for tokens in 1..10 {
+        model.array.slices[0].acknowledged = tokens;
+        model.run(4000);
+    }
     assert!(model.moves.is_empty());
     model.run(20_000);
     assert_eq!((model.moves.len(), model.array.slices[0].is_handing_over), (1, false));
