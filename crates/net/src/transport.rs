@@ -5,12 +5,14 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use nix::libc;
 use nix::sys::socket::setsockopt;
 use nix::{getsockopt_impl, setsockopt_impl, sockopt_impl};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::time::{Sleep, sleep};
 
 use crate::LinkError;
 use crate::arena::Arena;
@@ -25,6 +27,8 @@ const FIRST_WINDOW_BYTES: usize = 2 << 20;
 const MIN_RTO_MICROSECONDS: usize = 50_000;
 /// So many bytes between two of our own writes are a burst.
 const BURST_BYTES: usize = 64 << 10;
+/// By then Linux has given up waiting for an answer.
+const LULL: Duration = Duration::from_millis(100);
 /// Since Linux 6.15. The crate `libc` lacks it.
 const TCP_RTO_MIN_US: libc::c_int = 45;
 
@@ -65,16 +69,35 @@ struct Inner {
     stream: Box<dyn Stream>,
     low_water: usize,
     is_remote: bool,
-    /// Since the last write.
+    /// Since the last answer.
     read_bytes: usize,
+    has_bursts: bool,
+    /// Runs from the last read, while that has no answer.
+    lull: Option<Pin<Box<Sleep>>>,
 }
 
 impl Inner {
     /// After a pause Linux acknowledges every packet of a burst. Told that we answer, it acknowledges every second, and
     /// leaves the last to our answer. It forgets that whenever an answer takes 40 ms, so each answer tells it again.
-    fn answer_burst(&mut self) {
-        if std::mem::take(&mut self.read_bytes) >= BURST_BYTES && self.is_remote {
+    fn answer(&mut self) {
+        self.lull = None;
+        if std::mem::take(&mut self.read_bytes) > 0 && self.has_bursts {
             let _ = setsockopt(self.stream.socket().0, QuickAck, &false);
+        }
+    }
+
+    fn note_read(&mut self, bytes: usize) {
+        (self.read_bytes, self.lull) = (self.read_bytes.saturating_add(bytes), None);
+        self.has_bursts |= self.is_remote && self.read_bytes >= BURST_BYTES;
+    }
+
+    /// Some messages get no answer, and so a lull stands in for one.
+    fn await_answer(&mut self, context: &mut Context) {
+        if self.read_bytes > 0
+            && self.has_bursts
+            && self.lull.get_or_insert_with(|| Box::pin(sleep(LULL))).as_mut().poll(context).is_ready()
+        {
+            self.answer();
         }
     }
 }
@@ -92,7 +115,15 @@ impl Transport {
         if is_remote {
             tune_for_bursts(socket);
         }
-        let inner = Mutex::new(Inner { stream: Box::new(stream), low_water: 1, is_remote, read_bytes: 0 });
+        let (read_bytes, has_bursts, lull) = Default::default();
+        let inner = Mutex::new(Inner {
+            stream: Box::new(stream),
+            low_water: 1,
+            is_remote,
+            read_bytes,
+            has_bursts,
+            lull,
+        });
         Transport { inner, arena: arena.map(Arc::new) }
     }
 
@@ -109,7 +140,10 @@ impl Transport {
         let mut into = ReadBuf::new(into);
         self.poll(|inner, context| {
             let poll = Pin::new(&mut inner.stream).poll_read(context, &mut into);
-            inner.read_bytes = inner.read_bytes.saturating_add(into.filled().len());
+            match poll {
+                Poll::Ready(_) => inner.note_read(into.filled().len()),
+                Poll::Pending => inner.await_answer(context),
+            }
             let (socket, held) = inner.stream.socket();
             let low_water = promised.saturating_sub(held).clamp(1, BATCH_BYTES);
             // Linux looks at the socket again when the mark changes; elsewhere a wake-up could be lost.
@@ -125,7 +159,7 @@ impl Transport {
 
     pub async fn write(&self, slices: &[IoSlice<'_>]) -> Result<usize, LinkError> {
         self.poll(|inner, context| {
-            inner.answer_burst();
+            inner.answer();
             Pin::new(&mut inner.stream).poll_write_vectored(context, slices)
         })
         .await
@@ -144,7 +178,9 @@ impl Transport {
 mod tests {
     use nix::sys::socket::getsockopt;
     use nix::sys::socket::sockopt::RcvBuf;
+    use tokio::io::AsyncWriteExt;
     use tokio::net::TcpListener;
+    use tokio::time::timeout;
 
     use super::*;
 
@@ -155,5 +191,22 @@ mod tests {
         tune_for_bursts(&socket);
         assert!(getsockopt(&socket, RcvBuf).unwrap() >= FIRST_WINDOW_BYTES);
         assert_eq!(getsockopt(&socket, LowWater).unwrap(), 1);
+    }
+
+    #[tokio::test]
+    async fn acknowledgements_are_delayed_again_after_a_burst_that_has_no_answer() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut sender = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let transport = Transport::new(listener.accept().await.unwrap().0, None);
+        transport.inner.lock().unwrap().is_remote = true;
+        let is_quick = || getsockopt(transport.inner.lock().unwrap().stream.socket().0, QuickAck).unwrap();
+        sender.write_all(&[0; BURST_BYTES]).await.unwrap();
+        let (mut room, mut left) = (vec![0; BURST_BYTES], BURST_BYTES);
+        while left > 0 {
+            left -= transport.read(&mut room, left).await.unwrap();
+        }
+        assert!(is_quick());
+        assert!(timeout(3 * LULL, transport.read(&mut room, 1)).await.is_err());
+        assert!(!is_quick());
     }
 }
