@@ -50,6 +50,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [Going on without a whole host](lost-hosts.md): a committed rule demands two hosts, so a restarted source can do without one.
 - [Two hosts](two-hosts.md): why no timer waives that rule, and how room is counted by host.
 - [Placing sources](placing-sources.md): a slice moves to a calmer host when its source stays late.
+- [Small hosts](small-hosts.md): one rule for which hosts serve, in place of a check at each join.
 - [The block store](block-store.md): direct I/O from recycled buffers, with one sync for each group of blocks.
 - [Headroom on a full disk](headroom.md): restored copies leave room for snapshots and the oldest input, or the floor could never rise.
 - [A failed read frees nothing](read-errors.md): an unreadable block is kept and read again, because the fault may pass.

@@ -29,7 +29,7 @@ Only the last was built. The others fail by argument, so they have no figures.
 ## What it costs
 
 - Input goes at the pace of the second host. If the only other host dies or its disks hang, input waits until it is marked down. That needs a controller, and takes 30 s if most disks hang at once.
-- A second host that is too small for the program stops it by joining ([C93](bugs/C93-a-small-second-host-joins.md)).
+- A second host that is too small for the program must be [kept out of service](small-hosts.md).
 - Unequal hosts hold less. The table has the limit in disks of one node, by the formula.
 
 | nodes on each host | before | now |

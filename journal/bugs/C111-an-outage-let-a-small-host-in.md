@@ -12,7 +12,7 @@ A node was kept out only if the serving nodes could carry the run without it. Th
 
 ## Fix
 
-The nodes of that host that are down count too, unless they have been drained or forgotten.
+The nodes of that host that are down count too, unless they have been drained or forgotten. [A later rule](../small-hosts.md) replaced that.
 
 ## Tests
 

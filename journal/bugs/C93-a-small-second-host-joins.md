@@ -1,9 +1,5 @@
 # C93: A small node of a second host that joins stops the stream
 
-## Status
-
-Open for a node that may hold blocks. If a small node of a lost host returns alone, the stream stops: [test_small_host_losses.py](../../tests/storage/test_small_host_losses.py).
-
 ## Who found it
 
 An independent test of the fix of [B45](B45-the-rule-of-two-hosts-is.md), which caused it. d8f0b98b goes on, with input on one host.
@@ -19,14 +15,15 @@ The join ends the waiver of [the rule of two hosts](../two-hosts.md), so host b 
 
 A waiver for a full host would bring B45 back. So the host is kept out of service instead. From cluster version 30, a node joins as drained if it would end the waiver
 and leave too little room for the input that is needed at once. Such nodes come into service by themselves once they have that room together, or the run ends.
-Until then `status` names them, and says that all input lies on one host. A node that may hold blocks is never kept out, so no copy stops counting.
+Until then `status` names them, and says that all input lies on one host.
+At first a node that might hold blocks was never kept out, so one of a lost host that returned alone still stopped the stream. [One rule](../small-hosts.md) now drains it too.
 
-If a host in service is too small, as for a backlog, input still waits for it. `status` names it, and the drain that cures that.
+If a host in service is too small only for a backlog, input still waits for it. `status` names it, and the drain that cures that.
 
 ## Tests
 
-`test_a_small_node_of_a_second_host_does_not_stop_the_stream` and `test_status_names_a_host_that_is_too_small_and_its_cure_works`, in [test_hosts.py](../../tests/storage/test_hosts.py).
+`test_a_small_node_of_a_second_host_does_not_stop_the_stream` and `test_status_names_a_host_that_is_too_small_and_its_cure_works`, in [test_hosts.py](../../tests/storage/test_hosts.py), and [test_small_host_losses.py](../../tests/storage/test_small_host_losses.py).
 
 ## Cost
 
-A node that is marked down while it waits for room comes back as plainly drained, and needs `drain --undo` or a restart.
+All input lies on one host meanwhile.

@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. No fix was tried.
+Open where other files take the room. A `--disk` that is larger than the whole file system now counts as that size, which mends the case that was first seen.
 
 ## Who found it
 
@@ -16,6 +16,11 @@ After 50 s, `status` still counted 396 to 628 single copies, in 4 runs of 4. Wit
 The cause is not confirmed. Probably the source's unacknowledged blocks take the new room first, since the limit of ingress goes by `--disk`.
 In one run whose source had finished, the repair did not end either. A full node of the other host was marked down as soon as the two empty ones had joined.
 
+## What was not chosen
+
+A node could count only on what is free as it starts. But one that restarts while other files have filled its disk for a moment would then stay small, and could have [its host drained](../small-hosts.md).
+Nor would that see files that come later, or several nodes that count on the same room.
+
 ## Tests
 
-[test_storage_repair_on_full_file_systems.py](../../checks/finds/storage/test_storage_repair_on_full_file_systems.py)
+[test_replaced_full_disks.py](../../tests/storage/test_replaced_full_disks.py) has the mended case. The open one is in [test_storage_repair_on_full_file_systems.py](../../checks/finds/storage/test_storage_repair_on_full_file_systems.py)

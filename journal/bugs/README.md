@@ -24,11 +24,9 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C54](C54-no-room-for-a-snapshot.md) | With state, a full file system or a lower `--disk` behind a backlog stopped the stream for good | 443c816a, 62dabfc9 | [test_privileged_a_small_file_system_keeps_room_for_snapshots_from_other_files](../../tests/storage/test_snapshot_room.py) | Room is kept for snapshots. To keep it on a small file system too let no input in |
 | [C60](C60-a-lost-disk-during-a-rejoin.md) | A disk that is lost while another member of etcd rejoins leaves no majority | 337e6b74, d79dfeea | [test_a_disk_is_lost_just_as_another_member_removes_itself](../../tests/control/test_old_etcd_disk.py) | There is now a way out by hand. To take it unasked lets an empty member vote, and was undone |
 | [C66](C66-lagging-source-after-many-losses.md) | On the smallest disks, a lagging source finds no room after many nodes are lost |  | [room.rs](../../crates/sim/tests/main/room.rs) | A larger reserve mended most of it, but left too much of the disks unused |
-| [C93](C93-a-small-second-host-joins.md) | A small node of a lost host that returns alone stops the stream |  | [test_small_host_losses.py](../../tests/storage/test_small_host_losses.py) | New nodes are kept out of service. One with blocks is not |
-| [C120](C120-a-small-third-host.md) | With a small third host, the loss of one other host stops the stream |  | [test_storage_small_third_host.py](../../checks/finds/storage/test_storage_small_third_host.py) | No fix was tried |
 | [C123](C123-up-on-a-full-file-system.md) | `retune up` does not start a cluster again on a full file system |  | [test_storage_up_on_a_full_file_system.py](../../checks/finds/storage/test_storage_up_on_a_full_file_system.py) | `up` itself needs no room now. A controller's own store still does |
 | [C122](C122-large-blocks-on-a-small-node.md) | A small node that must hold large blocks goes beyond its `--memory` |  | [test_storage_large_blocks.py](../../checks/finds/storage/test_storage_large_blocks.py) | No fix was tried |
-| [F57](F57-no-repair-on-full-file-systems.md) | Copies are not restored on replaced disks if the file systems fill before `--disk` |  | [test_storage_repair_on_full_file_systems.py](../../checks/finds/storage/test_storage_repair_on_full_file_systems.py) | No fix was tried |
+| [F57](F57-no-repair-on-full-file-systems.md) | Copies are not restored on replaced disks if the file systems fill before `--disk` |  | [test_storage_repair_on_full_file_systems.py](../../checks/finds/storage/test_storage_repair_on_full_file_systems.py) | `--disk` is held to the file system's size. Other files are not counted |
 | [C150](C150-given-up-more-often.md) | Accepting the loss of two holders gives up acknowledged input more often |  | [forgotten.rs](../../crates/sim/tests/main/forgotten.rs) | No fix was tried |
 | [C104](C104-cut-off-from-the-jurors.md) | A source with only the right to feed waits while it is cut off from most of its jurors |  | [a_source_goes_on_while_it_is_cut_off_from_most_of_its_jurors](../../crates/sim/tests/main/juries.rs) | Nothing. A node could carry its ballots |
 | [C112](C112-no-mend-on-full-disks.md) | Once kept input has filled the disks, a mend with more state than the failed scan is refused | f363b706 | [test_heirs.py](../../tests/guests/test_heirs.py) | A mend with no more state is taken |
@@ -79,6 +77,10 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A102](A102-an-antenna-is-inherited-wrongly.md) | A heap that named no antenna could be stored under another | with its tests | [test_inherited_names.py](../../tests/gateway/test_inherited_names.py) | A sender without descriptors must name its antenna in every heap. One case remains as a limit |
 | [A95](A95-unheard-descriptors.md) | A gateway misread senders whose descriptors it had not heard or had forgotten | with its tests | [test_new_senders.py](../../tests/gateway/test_new_senders.py) | Senders without descriptors need `--layout` |
 | [B89](B89-a-kill-while-descriptors-are-awaited.md) | A lone gateway that was killed while it waited for descriptors lost up to 2.5 s | with its tests | [test_new_senders.py](../../tests/gateway/test_new_senders.py) | as for A95 |
+| [C93](C93-a-small-second-host-joins.md) | A small node of a second host stopped the stream by joining or returning | with its tests | [test_small_host_losses.py](../../tests/storage/test_small_host_losses.py) | All input lies on one host meanwhile |
+| [C120](C120-a-small-third-host.md) | With a small third host, the loss of one other host stopped the stream | with its tests | [test_small_host_losses.py](../../tests/storage/test_small_host_losses.py) | as for C93 |
+| [C127](C127-a-small-host-during-a-reboot.md) | A small host came into service while the large one rebooted, and stopped the stream | with its tests | [test_small_host_losses.py](../../tests/storage/test_small_host_losses.py) | as for C93 |
+| [C130](C130-two-empty-members-of-etcd.md) | Two empty members of etcd waited, and nothing said what to do | with its test | [test_old_etcd_disk.py](../../tests/control/test_old_etcd_disk.py) | It takes a person's word |
 | [C131](C131-a-silent-name-server.md) | One silent name server of two stopped the cluster | with its tests | [test_host_names.py](../../tests/operating/test_host_names.py) | A new process still waits 5 s for the first look-up of each name |
 | [C132](C132-a-silent-first-address.md) | A name's second address was never tried | with its tests | [test_host_names.py](../../tests/operating/test_host_names.py) | Such a dial takes 250 ms longer than one whose first address answers |
 | [C133](C133-limits-of-control-groups-and-slurm.md) | Limits of cgroup v1 and of Slurm were ignored | with its tests | [test_containers.py](../../tests/operating/test_containers.py) | Nodes that relied on the larger defaults get less |

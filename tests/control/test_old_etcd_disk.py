@@ -96,6 +96,26 @@ def test_a_disk_is_lost_while_another_member_rejoins(members, step, does_the_thi
     members.check_update()
 
 
+@pytest.mark.parametrize("does_the_third_restart", [False, True])
+def test_two_members_that_come_back_empty_name_the_step_and_go_on_from_the_third(members, does_the_third_restart):
+    members.update()
+    require(members.ask("get", "anything").returncode == 0, "etcd1 to have every commit")
+    members.lose_disk(0)
+    members.lose_disk(2)
+    if does_the_third_restart:
+        members.kill(1)
+        members.start(1)
+    members.start(0, 2)
+    word = members.data / "etcd0/trust-the-other-voter"
+    assert members.says(0, f"create {word}") and members.says(2, "in the data folder of etcd0")
+    assert not any((members.data / it / "member").exists() for it in ["etcd0", "etcd2"]), "an empty member started"
+    word.touch()
+    assert members.says(0, "votes again") and members.says(2, "votes again")
+    members.check_update()
+    members.kill(1)
+    members.check_update()
+
+
 def test_an_empty_member_does_not_help_to_outvote_one_that_was_just_promoted(members):
     members.kill(1)
     members.update()

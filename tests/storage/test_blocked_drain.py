@@ -3,7 +3,16 @@
 import subprocess
 import time
 
-from durability_kit import allow, await_state, copying_i32, disk_fault, kill, start, unpackable
+from durability_kit import (
+    allow,
+    await_state,
+    copying_i32,
+    disk_fault,
+    kill,
+    on_own_file_system,
+    start,
+    unpackable,
+)
 from testbed import Call, Reader, eventually, require
 
 import retune
@@ -50,7 +59,7 @@ def test_control_a_failed_disk_alone(bed):
 
 
 def drain_behind_a_backlog(bed, megabytes):
-    """The backlog is 110 MiB. Each node has a file system of this size, and a larger `--disk`."""
+    """The backlog is 110 MiB. Each node's file system has this much room, and it counts on more."""
     allow(150)
     require(subprocess.run(["unshare", "-rm", "true"]).returncode == 0, "mount namespaces")
     bed.write_files(credentials=False)
@@ -58,14 +67,7 @@ def drain_behind_a_backlog(bed, megabytes):
     bed.names = ["n0", "n1", "n2"]
     for name in bed.names:
         (folder := bed.folder / name).mkdir()
-        mount = [
-            "unshare",
-            "-rm",
-            "sh",
-            "-c",
-            f'mount -t tmpfs -o size={megabytes}m disk "$0" && exec "$@"',
-            folder,
-        ]
+        mount = on_own_file_system(folder, megabytes, seems=500)
         limits = ["--cores", "1", "--memory", "256MiB", "--disk", "400MiB"]
         bed.spawn(name, mount + bed.command("node", "--name", name, "--host", name, "--dir", folder, *limits))
     cluster = bed.cluster = retune.Cluster(bed.file)

@@ -1,4 +1,4 @@
-"""A second host has room for the program only with both of its nodes, and one of them is dead."""
+"""A host that is too small for the program leaves service, or stays out, whatever is lost or comes back."""
 
 import signal
 import time
@@ -6,14 +6,12 @@ import time
 import pytest
 from durability_kit import await_all_clear, await_state, join, kill, restart, start
 from small_host_kit import FRAME, LANES, PROGRAM
-from testbed import Call, Reader, noise
+from testbed import Call, Reader, noise, require
 
 import retune
 
-RETURNS = pytest.param(True, marks=pytest.mark.open_bug("C93", shows="stuck at"))
 
-
-@pytest.mark.parametrize("has_served", [False, RETURNS])
+@pytest.mark.parametrize("has_served", [False, True])
 def test_a_small_node_that_is_alone_on_its_host_does_not_stop_the_stream(bed, has_served):
     cluster, tokens = start(bed, ["a"] * 3, disk="64MiB"), noise(300 * FRAME, LANES)
     (bed.folder / "delay.toml").write_text(PROGRAM)
@@ -57,3 +55,62 @@ def test_a_pause_of_the_large_host_does_not_let_the_small_one_in(bed):
     assert bed.nodes_that_are("drained") == ["small"]
     Call(lambda: (source.send(tokens[100 * FRAME :]), source.close()))
     bed.assert_gets(reader, len(tokens), 45)
+
+
+def feed_some(bed, hosts):
+    """Returns the source, the tokens that it has yet to send, and a reader."""
+    cluster, tokens = start(bed, hosts, disk="64MiB"), noise(300 * FRAME, LANES)
+    (bed.folder / "delay.toml").write_text(PROGRAM)
+    program = retune.Program.load(bed.folder / "delay.toml")
+    cluster.submit(program, tune=False)
+    source, reader = cluster.source("x"), Reader(cluster, expected=program.reference(x=tokens)["out"])
+    source.send(tokens[: 40 * FRAME])
+    source.flush()
+    return source, tokens[40 * FRAME :], reader
+
+
+@pytest.mark.parametrize("joins", ["before", "meanwhile"])
+def test_a_reboot_of_the_whole_large_host_does_not_leave_the_small_one_in_service(bed, joins):
+    source, rest, reader = feed_some(bed, "aaa")
+    for name in "small0", "small1":  # A leader that hears only one node marks none down.
+        join(bed, name, "b", disk="8MiB", state="drained")
+    kill(bed, "n0", "n1", "n2")
+    await_state(bed, "down", "n0", "n1", "n2")
+    if joins == "meanwhile":
+        kill(bed, "small0", "small1")
+        restart(bed, "small0", "small1")
+        await_state(bed, "up", "small0", "small1")
+    restart(bed, "n0", "n1", "n2")
+    await_state(bed, "up", "n0", "n1", "n2")
+    Call(lambda: (source.send(rest), source.close()))
+    bed.assert_gets(reader, 300 * FRAME, 45)
+
+
+@pytest.mark.parametrize("hosts", ["aaab", "aaabb"])
+def test_a_small_third_host_serves_only_while_the_second_does(bed, hosts):
+    source, rest, reader = feed_some(bed, hosts)
+    second = bed.names[3:]
+    join(bed, "third", "c", disk="16MiB")
+    source.send(rest[: 60 * FRAME])
+    source.flush()
+    await_all_clear(bed, 40)
+    require(bed.nodes()["third"]["blocks"], "the small host to hold input")
+    kill(bed, *second)
+    await_state(bed, "down", *second)
+    Call(source.send, rest[60 * FRAME :])
+    bed.assert_gets(reader, 300 * FRAME, 45)
+    await_state(bed, "drained", "third")
+    assert "room on host `c`" in str(bed.waiting_for())
+    restart(bed, *second)
+    await_state(bed, "up", "third", *second)
+
+
+def test_a_node_that_was_paused_while_it_awaited_room_serves_once_there_is_room(bed):
+    feed_some(bed, "aaa")
+    join(bed, "small", "b", disk="16MiB", state="drained")
+    bed.signal(["small"], signal.SIGSTOP)
+    await_state(bed, "down", "small")
+    bed.signal(["small"], signal.SIGCONT)
+    await_state(bed, "drained", "small")
+    join(bed, "second", "b", disk="20MiB")
+    await_state(bed, "up", "small")

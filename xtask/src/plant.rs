@@ -26,7 +26,7 @@ struct Subject {
     bugs: &'static [Bug],
 }
 
-const SUBJECTS: [Subject; 25] = [
+const SUBJECTS: [Subject; 26] = [
     gateway::SUBJECT,
     builds::SUBJECT,
     guests::SLOW,
@@ -48,6 +48,7 @@ const SUBJECTS: [Subject; 25] = [
     blocks::JURY,
     blocks::TWO_HOSTS,
     blocks::ROOM_BY_HOST,
+    blocks::SMALL_HOSTS,
     blocks::SUCCESSOR,
     blocks::OVERRULED_HOLDER,
     blocks::OVERRULED_ZOMBIE,

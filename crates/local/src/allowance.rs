@@ -4,6 +4,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
+use rustix::fs::StatVfs;
 use serde::{Deserialize, Serialize};
 
 const MIB: u64 = 1 << 20;
@@ -59,8 +60,18 @@ fn taken_by_blocks(dir: &Path) -> u64 {
     fs::metadata(dir.join("blocks")).map_or(0, |file| file.blocks() * 512)
 }
 
-fn free_disk(dir: &Path) -> u64 {
+fn file_system(dir: &Path) -> Option<StatVfs> {
     let dir = std::path::absolute(dir).unwrap_or_default();
-    let disk = dir.ancestors().find_map(|existing| rustix::fs::statvfs(existing).ok());
-    disk.map_or(0, |disk| disk.f_bavail * disk.f_frsize)
+    dir.ancestors().find_map(|existing| rustix::fs::statvfs(existing).ok())
+}
+
+fn free_disk(dir: &Path) -> u64 {
+    file_system(dir).map_or(0, |disk| disk.f_bavail * disk.f_frsize)
+}
+
+/// What the file system of `dir` could hold if it were empty, beside the room that it keeps for root.
+/// Some that are not local give no size.
+pub fn file_system_bytes(dir: &Path) -> Option<u64> {
+    let disk = file_system(dir).filter(|disk| disk.f_blocks > 0)?;
+    Some((disk.f_blocks.saturating_sub(disk.f_bfree) + disk.f_bavail) * disk.f_frsize)
 }

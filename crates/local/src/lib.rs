@@ -21,7 +21,7 @@ mod up;
 use std::io;
 use std::path::{Path, PathBuf};
 
-pub use allowance::Allowance;
+pub use allowance::{Allowance, file_system_bytes};
 pub use launcher::{launcher, set_launcher};
 pub use lineup::{Lineup, Wish};
 pub use process::{Process, Role};

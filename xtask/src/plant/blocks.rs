@@ -178,6 +178,17 @@ pub(super) const TWO_HOSTS: Subject = staged_by(
     ],
 );
 
+pub(super) const SMALL_HOSTS: Subject = staged_by(
+    "the_stream_goes_on_when_losses_leave_the_second_host_too_small",
+    &[Bug {
+        name: "leave a host in service that is too small",
+        breaks: "Progress",
+        file: "controller/ingest/small_hosts.rs",
+        sound: "Service::Only(host) => Some(host),",
+        broken: "Service::Only(_) => None::<&str>,",
+    }],
+);
+
 pub(super) const ROOM_BY_HOST: Subject = staged_by(
     "no_more_is_admitted_than_the_smaller_host",
     &[Bug {

@@ -5,6 +5,7 @@
 //! the member with the oldest log. The other two have all that was committed, if only one disk has gone back.
 
 mod guard;
+mod reports;
 mod wal;
 
 use std::fs::{self, File};

@@ -216,7 +216,7 @@ fn waiting_for_new_hosts(seen: Observed) -> Option<String> {
     let host = &waiting.clone().next()?.1.profile.host;
     let names = seen.names(waiting.map(|(node, _)| node));
     Some(format!(
-        "room on host `{host}`, which is too small for its copy of the input; all input lies on one host, and none on \
+        "room on host `{host}`, which is too small for its copy of the input; all input lies on one host, and no more goes to \
          {names}; add nodes there, or `retune drain --host {host}`"
     ))
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use retune_graph::Position;
 use retune_protocol::block::Key;
 use retune_protocol::frames::input_shape;
-use retune_protocol::view::{RunId, View};
+use retune_protocol::view::{RunId, State, View};
 
 use super::machine_of_node;
 use crate::observer::Promise;
@@ -62,6 +62,8 @@ pub(crate) fn check_hosts(world: &mut World, run: RunId, holders: &BTreeSet<usiz
 pub(crate) fn check_hosts_of_commit(world: &mut World) {
     let (view, check) = (&world.control.records.view, &mut world.mischief.hosts);
     let Some(run) = view.run_id() else { return };
+    let is_leaving = view.roster.0.iter().any(|it| it.state == State::Draining && it.was_drained);
+    world.tally.commits_with_small_hosts += u64::from(is_leaving);
     check.excused.extend(only_host(view).map(|host| (run, host.clone())));
     let in_force =
         view.tables.iter().filter(|it| it.from.is_some() && !it.expired && !view.plans.log.is_empty());

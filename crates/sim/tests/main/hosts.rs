@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use retune_sim::scenario::When;
-use retune_sim::{Fault, Scenario, Target};
+use retune_sim::{Fault, Return, Scenario, Target};
+use retune_stages::random::LONG_MEMORY_SEEDS;
 
 use crate::holds;
 
@@ -40,6 +41,29 @@ fn no_more_is_admitted_than_the_smaller_host_can_hold() {
         scenario
     });
     assert!(tally.sources_at_limit > 0, "no source ever reached the limit");
+}
+
+#[test]
+fn the_stream_goes_on_when_losses_leave_the_second_host_too_small() {
+    // Hosts have six nodes and three, on small disks. The second loses two. In every other seed one returns.
+    let tally = holds(LONG_MEMORY_SEEDS..LONG_MEMORY_SEEDS + 12, |seed| {
+        let loss = |node, disk| Fault::Crash {
+            target: Target::Node(node),
+            has_power: true,
+            disk,
+            duration: ms(6000),
+        };
+        let second = if seed % 2 == 0 { Return::Never } else { Return::Intact };
+        let mut scenario =
+            on_unequal_hosts(seed, 9, &[(500, loss(6, Return::Never)), (2000, loss(7, second))]);
+        scenario.neighbours = 6;
+        scenario.programs[0].lengthen(300, ms(40));
+        scenario.shrink_disks();
+        // On the very smallest, a first plan with long units can crowd a source out before any fault.
+        scenario.disk_bytes += scenario.disk_bytes / 4;
+        scenario
+    });
+    assert!(tally.commits_with_small_hosts > 0, "no host was ever too small");
 }
 
 #[test]

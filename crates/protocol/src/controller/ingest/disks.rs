@@ -10,7 +10,7 @@ use crate::controller::observed::Observed;
 use crate::model::frames::{first_frame_needed, input_position, least_frames};
 use crate::model::resolved_view::ResolvedRun;
 use crate::model::storage::{NoRoom, StorageNeeds, Unopened};
-use crate::model::view::{Member, Profile, Standing, State, View};
+use crate::model::view::{Member, Standing, View};
 use crate::wire::request::RequestError;
 
 /// Fails with advice unless `graph` can run in units of `span`, with the tables and the sources of `view`.
@@ -91,31 +91,6 @@ pub fn check_room_without(seen: Observed, leaving: &BTreeSet<NodeId>) -> Result<
         ));
     }
     Ok(())
-}
-
-/// Whether these nodes would stop a program that runs on one host by coming into service. Every block would then need a
-/// copy on them, and they lack room for the input that is needed at once.
-pub fn would_stop_the_run<'a>(seen: Observed<'a>, newcomers: impl Iterator<Item = &'a Profile>) -> bool {
-    let (view, Some(run)) = (seen.view(), &seen.log.draft.run) else { return false };
-    let serving = view.roster.serving().map(|node| &view.roster[node].profile);
-    let mut hosts = serving.clone().map(|profile| &profile.host);
-    let Some(only) = hosts.next().filter(|&first| hosts.all(|host| host == first)) else { return false };
-    let needs = StorageNeeds::new(&run.graph, view, None, Unopened::OneSource);
-    let positions = least_frames(&run.graph, run.longest_span()).saturating_mul(run.graph.frame);
-    let newcomers = Vec::from_iter(newcomers);
-    let would_stop = |nodes: Vec<&Profile>| {
-        needs.check(positions, nodes.iter().copied(), false).is_ok()
-            && needs.check(positions, nodes.iter().chain(&newcomers).copied(), false).is_err()
-    };
-    // The run may stand still only until the host's other nodes are back, and a node that has served is never kept out.
-    let is_away = |it: &&Member| {
-        (it.state, it.standing) == (State::Down, Standing::Member)
-            && !it.was_drained
-            && it.profile.host == *only
-    };
-    let away = view.roster.0.iter().filter(is_away).map(|member| &member.profile);
-    newcomers.iter().any(|profile| profile.host != *only)
-        && (would_stop(serving.clone().collect()) || would_stop(serving.chain(away).collect()))
 }
 
 /// The hosts beside the largest, if they lack room for their copy of the backlog or of what the program needs at once,

@@ -12,6 +12,7 @@ pub mod endings;
 mod gateways;
 mod inventory_poll;
 mod silence;
+pub mod small_hosts;
 pub mod sources;
 pub mod successors;
 mod supply;

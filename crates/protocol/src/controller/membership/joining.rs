@@ -3,7 +3,7 @@
 use retune_compiler::NodeId;
 
 use super::doubts::new_doubt;
-use crate::controller::ingest::disks::would_stop_the_run;
+use crate::controller::ingest::small_hosts::must_await_room;
 use crate::controller::observed::Observed;
 use crate::model::view::{Member, Profile, Standing, State};
 use crate::{JoinRefusal, Link, ViewVersion};
@@ -62,9 +62,9 @@ pub fn judge_join(
         old.is_relied_on() && (!is_disk_proven || old.doubt.is_some_and(|doubt| doubt.has_restarted))
     };
     let doubt = old.as_ref().filter(may_have_lost_blocks).and_then(|_| new_doubt(seen, true));
-    // One that may hold blocks always serves, and input waits for its host.
+    // One that may hold blocks cannot join as drained. If its host is too small, it is drained from this commit on.
     let awaits_room =
-        !old.as_ref().is_some_and(Member::is_relied_on) && would_stop_the_run(seen, [&profile].into_iter());
+        !old.as_ref().is_some_and(Member::is_relied_on) && must_await_room(seen, node, &profile);
     let state = if awaits_room { State::Drained } else { State::Up };
     let shrunk = match old {
         Some(old) if profile.memory_bytes < old.profile.memory_bytes => seen.log.next(),
@@ -78,16 +78,4 @@ pub fn judge_join(
         ..Member::new(profile, boot, seen.log.next())
     };
     Ok(Joining { node, new_process: Some(member) })
-}
-
-/// The nodes that [await room](Member::awaits_room), once they would no longer stop the run by serving together.
-pub fn nodes_with_room(seen: Observed) -> Vec<NodeId> {
-    let waiting =
-        seen.view().roster.iter().filter(|&(node, member)| member.awaits_room() && !seen.is_quiet(node));
-    let nodes = Vec::from_iter(waiting.clone().map(|(node, _)| node));
-    if nodes.is_empty() || would_stop_the_run(seen, waiting.map(|(_, member)| &member.profile)) {
-        Vec::new()
-    } else {
-        nodes
-    }
 }

@@ -53,7 +53,7 @@ impl Membership {
 /// The draining nodes, if blocks have yet to be copied and the other disks are full or have failed.
 pub fn blocked_drains(seen: Observed) -> BTreeSet<NodeId> {
     let roster = &seen.view().roster;
-    let draining = BTreeSet::from_iter(roster.alive().filter(|&node| roster[node].state == State::Draining));
+    let draining = BTreeSet::from_iter(roster.alive().filter(|&node| roster[node].is_draining_on_request()));
     let has_failed = |node| seen.membership.has_failed_disk(node);
     let is_blocked = !draining.is_empty()
         && !is_repaired(seen, roster.changed)

@@ -44,7 +44,7 @@ pub struct Member {
     pub doubt: Option<Doubt>,
     pub standing: Standing,
     /// Whether it was drained when it went down. Unless it has been restarted, it then comes back drained.
-    /// On a node that is drained now, it means [`Member::awaits_room`].
+    /// On a node that is draining or drained now, it means [`Member::awaits_room`].
     pub was_drained: bool,
     /// Plans that were proposed in this version or earlier may count on more memory or speed than it has now.
     pub shrunk: ViewVersion,
@@ -99,9 +99,14 @@ impl Member {
         self.doubt.is_some() || matches!(self.state, State::Up | State::Draining)
     }
 
-    /// Whether it has joined as drained, because its host is too small, and is to serve once that has room.
+    /// Whether it is out of service because its host is too small for the run, and is to serve once there is room.
     pub(crate) fn awaits_room(&self) -> bool {
-        self.state == State::Drained && self.was_drained
+        matches!(self.state, State::Draining | State::Drained) && self.was_drained
+    }
+
+    /// Whether somebody asked for its drain, which can therefore be refused.
+    pub(crate) fn is_draining_on_request(&self) -> bool {
+        self.state == State::Draining && !self.awaits_room()
     }
 
     /// Whether its number may go to another node. To all others, that looks like a restart with an empty disk.
