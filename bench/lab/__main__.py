@@ -20,10 +20,12 @@ from pathlib import Path
 from typing import Any
 
 from network import Network
+from quota import Quota
 
 MACHINES = 12
 LINK_MB = 18
 SLOW_SHARE = 0.4
+WEAK_CORES = float(os.environ.get("WEAK_CORES", 0.05))
 BLOCK_BYTES = 384 << 10
 HOLD = 12
 SCENARIOS = Path(__file__).resolve().parents[2] / "scenarios"
@@ -37,6 +39,8 @@ class Case:
     """So many machines receive at `SLOW_SHARE` of the others' rate."""
     slowed_nodes: int = 0
     """So many nodes run for a tenth of the time, from the end of the warm-up."""
+    weak_machines: int = 0
+    """On so many, the node and the source share `WEAK_CORES`, from the middle of the warm-up."""
     pauses: tuple[tuple[float, tuple[int, ...]], ...] = ()
     """When which nodes stop for 3 s."""
 
@@ -46,6 +50,7 @@ CASES = {
     "full": Case(210),
     "slow-links": Case(160, warm_up=10, slow_links=3),
     "slowed-node": Case(170, slowed_nodes=1),
+    "weak-machines": Case(140, warm_up=10, weak_machines=2),
     "one-paused": Case(100, pauses=((8, (3,)), (13, (7,)))),
     "two-paused": Case(100, pauses=((8, (3, 4)), (13, (7, 8)))),
     "overload": Case(280),
@@ -63,6 +68,7 @@ class Trial:
         self.data = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
         shares = [SLOW_SHARE if machine < case.slow_links else 1 for machine in range(MACHINES + 1)]
         self.network = Network(stack, records, [(LINK_MB, LINK_MB * share) for share in shares])
+        self.quotas = [Quota(stack, str(machine)) for machine in range(case.weak_machines)]
         slowdown = (
             f'{{ nodes = {case.slowed_nodes}, shape = "constant", speed = 0.1, from = {case.warm_up} }}'
         )
@@ -85,6 +91,8 @@ class Trial:
             process = subprocess.Popen(command, stdout=log, stderr=subprocess.STDOUT)
         self.stack.callback(process.wait)
         self.stack.callback(process.kill)
+        if machine < len(self.quotas):
+            self.quotas[machine].add(process.pid)
         return process
 
     def start_cluster(self) -> list[subprocess.Popen[bytes]]:
@@ -121,6 +129,9 @@ class Trial:
                 for it in range(MACHINES)
             ),
         ]
+        sleep_until(zero + self.case.warm_up / 2)
+        for quota in self.quotas:
+            quota.limit(WEAK_CORES)
         sleep_until(zero + self.case.warm_up)
         before = self.network.carried()
         for at, paused in self.case.pauses:

@@ -18,7 +18,7 @@ pub enum Overload {
     Sources(Duration),
     /// Those of every fifth node do.
     Stragglers(f64),
-    /// The first source shares the processor that serves the first node's messages, which runs at this speed.
+    /// The first source shares the processor that serves the first node's messages. That node runs at this speed.
     WeakHost(f64),
     /// Each node stops about this often, for 20 ms to 3 s, as in the main job.
     Pauses(Duration),
@@ -108,7 +108,7 @@ impl Cluster {
             Overload::WeakHost(speed) => {
                 let shared = self.processes[FIRST_NODE].processors[0];
                 self.processes[self.feeds[0].0].processors[0] = shared;
-                self.processors[shared].set_speed(speed);
+                self.set_speed(FIRST_NODE..FIRST_NODE + 1, speed);
             }
             Overload::Pauses(every) => self.pauses = Some((every, Chance::new(self.setup.seed, 0))),
             Overload::Outage(duration) => self.pause(FIRST_NODE + self.setup.nodes - 1, duration),
