@@ -66,7 +66,7 @@ pub(super) const RELAY: Subject = staged_by(
             self.relay(cx, link, label, secret, to);
             if let Some(mut receipt) = cx.receipt() {
                 (receipt.holder.node, receipt.holder.since) = (to, cx.agent.view().roster[to].since);
-                cx.agent.send(link, Message::Relayed { label, receipt: self.receipt_key.sign(label, receipt) });
+                cx.agent.send(link, Message::Relayed { label, receipt: Ok(self.receipt_key.sign(label, receipt)) });
             }
         }",
     }],

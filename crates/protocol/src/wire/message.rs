@@ -332,16 +332,16 @@ pub enum Message {
         id: u64,
     },
 
-    /// A source asks a node that has stored a block to send the second copy.
+    /// A source asks a node that it has sent a block to send the second copy, once it has synced its own.
     Relay {
         label: Label,
         secret: Secret,
         to: NodeId,
     },
-    /// The receipt for that copy.
+    /// The receipt for that copy, which both holders then know of, or the node that has refused it.
     Relayed {
         label: Label,
-        receipt: SignedReceipt,
+        receipt: Result<SignedReceipt, NodeId>,
     },
 
     /// The shell sends this first on each link to a controller.

@@ -40,7 +40,7 @@ impl BlockTraffic {
 }
 
 pub(super) fn count_block(world: &mut World, pid: Pid, to: Host, message: &Message) {
-    world.tally.blocks.relayed += u64::from(matches!(message, Message::Relayed { .. }));
+    world.tally.blocks.relayed += u64::from(matches!(message, Message::Relayed { receipt: Ok(_), .. }));
     world.tally.blocks.refused_for_room +=
         u64::from(matches!(message, Message::Refused { why: Refusal::NoRoom, .. }));
     world.tally.blocks.with_receipt += u64::from(matches!(message, Message::Write { partner: Some(_), .. }));

@@ -64,8 +64,10 @@ pub(super) struct Copy {
     pub asked: Time,
     /// Whether it is no longer counted on.
     pub is_late: bool,
-    /// The receipt that went with the block. Once the node has synced its copy, it knows of two.
+    /// The other receipt that its node has been shown, with the block or by a relay.
     pub partner: Option<Receipt>,
+    /// The holder that has been asked to relay it.
+    pub via: Option<NodeId>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -75,7 +77,7 @@ pub(super) enum State {
     Offered,
     Granted,
     Unasked,
-    /// The first node to store the block is to pass it on, or has been asked to.
+    /// Another holder is to pass the block on, and has yet to store it, or has.
     ToRelay,
     Relayed,
     Stored(SignedReceipt),
@@ -103,6 +105,16 @@ impl Copy {
     /// Whether its receipt is due.
     pub fn is_under_way(&self) -> bool {
         !matches!(self.state, State::Held | State::ToRelay | State::Stored(_))
+    }
+
+    pub fn is_relay(&self) -> bool {
+        matches!(self.state, State::ToRelay | State::Relayed)
+    }
+
+    /// Whether its node can be counted on to pass the block to another, at no cost to the source's machine.
+    fn can_relay(&self, agent: &Agent) -> bool {
+        let is_silent = agent.peers.is_silent(self.node);
+        !(self.is_local || self.is_relay() || self.is_late || is_silent || is_gone(agent, self.node))
     }
 
     /// Whether its node says that a long message is arriving, and a block of `len` bytes may well take this long.
@@ -157,7 +169,7 @@ impl Block {
         let (frame, source) = self.place();
         let is_local = agent.resolved.homes.beside(agent.view(), frame, source).contains(&node);
         let (state, asked) = (State::Held, agent.now);
-        self.copies.push(Copy { node, is_local, state, asked, is_late: false, partner: None });
+        self.copies.push(Copy { node, is_local, state, asked, is_late: false, partner: None, via: None });
         self.asked = asked;
         self.copies.len() - 1
     }
@@ -213,32 +225,45 @@ impl Block {
         let message = Message::Write { label, secret, votes: self.votes.clone(), partner, head };
         agent.send_with(Link::Node(node), message, self.body.clone());
         self.next_head.take_if(|it| it.taker == node).into_iter().for_each(|it| it.send(agent, secret));
-        // A request that waited for the receipt would pass through the link's queue again.
-        if let Some(second) = self.copies.iter().find(|copy| copy.state == State::ToRelay) {
-            agent.send(Link::Node(node), Message::Relay { label, secret, to: second.node });
+        // A node that refused the block before has ignored the request that came with it.
+        self.copies.iter_mut().for_each(|copy| _ = copy.via.take_if(|via| *via == node));
+        self.request_relays(agent);
+    }
+
+    /// Whether a new copy is better made by another holder. A source that has a home may have a link that is made for
+    /// one crossing.
+    pub fn should_relay(&self, agent: &Agent, index: usize) -> bool {
+        let (Copy { node, is_local, .. }, (frame, source)) = (self.copies[index], self.place());
+        !is_local
+            && self.found_on.is_empty()
+            && self.copies[..index].iter().any(|copy| copy.can_relay(agent))
+            && !agent.resolved.homes.beside(agent.view(), frame, source).is_empty()
+            && agent.resolved.runners(frame).contains(&node)
+    }
+
+    /// A request follows the block at once. If it waited for the receipt, it would pass through the link's queue again.
+    pub fn request_relays(&mut self, agent: &mut Agent) {
+        let is_sent = |copy: &Copy| !matches!(copy.state, State::Held | State::Offered);
+        while let Some(index) = self.index_of(|copy| copy.state == State::ToRelay && copy.via.is_none())
+            && let Some(&holder) = self.copies.iter().find(|copy| is_sent(copy) && copy.can_relay(agent))
+        {
+            let (label, secret, copy) = (self.label, self.secret, &mut self.copies[index]);
+            copy.via = Some(holder.node);
+            copy.state = if holder.is_stored() { State::Relayed } else { State::ToRelay };
+            agent.send(Link::Node(holder.node), Message::Relay { label, secret, to: copy.node });
         }
     }
 
-    /// Asks for a relay again once the block is stored, since a node that held the block back has ignored the first
-    /// request. If there can be no relay, or it is late, the source sends the copy after all.
-    pub fn advance_relay(&mut self, agent: &mut Agent, lanes: &mut Lanes) {
-        let Some(index) = self.index_of(|it| matches!(it.state, State::ToRelay | State::Relayed)) else {
-            return;
-        };
-        let Copy { node: to, state, is_late, .. } = self.copies[index];
-        let can_relay = |copy: &Copy| {
-            copy.node != to
-                && !copy.is_late
-                && !is_gone(agent, copy.node)
-                && !agent.peers.is_silent(copy.node)
-        };
-        if is_late || !self.copies.iter().any(can_relay) {
-            self.copies[index].is_late = false;
-            self.dispatch(agent, lanes, index, false);
-        } else if let Some(holder) = self.index_of(Copy::is_stored).filter(|_| state == State::ToRelay) {
-            self.copies[index].state = State::Relayed;
-            let message = Message::Relay { label: self.label, secret: self.secret, to };
-            agent.send(Link::Node(self.copies[holder].node), message);
+    /// If a relay is late, or there can be none, the source sends that copy after all.
+    pub fn give_up_relays(&mut self, agent: &mut Agent, lanes: &mut Lanes) {
+        for index in 0..self.copies.len() {
+            let copy = self.copies[index];
+            let will_relay = |it: &Copy| copy.via.is_none_or(|via| via == it.node) && it.can_relay(agent);
+            if copy.is_relay() && (copy.is_late || !self.copies.iter().any(will_relay)) {
+                let given_up = Copy { state: State::Held, is_late: false, via: None, ..copy };
+                self.copies[index] = given_up;
+                self.dispatch(agent, lanes, index, false);
+            }
         }
     }
 

@@ -6,6 +6,7 @@ use retune_compiler::NodeId;
 use retune_graph::Position;
 
 use super::home_use::HomeUse;
+use super::lanes::Lanes;
 use crate::agent::Agent;
 use crate::backoff::Backoff;
 use crate::machine::ms;
@@ -23,7 +24,7 @@ const REFUSAL_TIMEOUT: Duration = ms(250);
 #[derive(Default)]
 pub(super) struct Chooser {
     backoff: Backoff<Refused>,
-    pub home: HomeUse,
+    home: HomeUse,
     /// The nodes that are not [gone](is_gone), if they have been listed since the last tick.
     reachable: Option<Vec<NodeId>>,
 }
@@ -83,13 +84,19 @@ impl Chooser {
     }
 
     /// Fills as much of a vacancy as it can, from the nodes that `is_allowed`.
-    pub fn choose(&mut self, agent: &Agent, vacancy: Vacancy, is_allowed: impl Fn(NodeId) -> bool) -> Nodes {
+    pub fn choose(
+        &mut self,
+        agent: &Agent,
+        lanes: &Lanes,
+        vacancy: Vacancy,
+        is_allowed: impl Fn(NodeId) -> bool,
+    ) -> Nodes {
         let Vacancy { key: Key::Input { frame, source }, count, partners, refusers, may_overflow } = vacancy
         else {
             unreachable!("a source writes only input")
         };
         let (view, mut chosen, mut reachable) = (agent.view(), Nodes::new(), self.reachable.take());
-        let holders = self.home.holders(agent, frame, source);
+        let holders = self.home.holders(agent, lanes, frame, source);
         for has_refused in [false, true] {
             while chosen.len() < count {
                 let is_fit = |&node: &NodeId| {

@@ -2,7 +2,8 @@
 //! The two must be on different hosts, unless the view [waives](crate::view::Separation) that.
 //!
 //! As a rule a block is written to its home, and then goes to its worker with the home's receipt and the next block's
-//! head. The worker's receipt acknowledges it. Only a block that takes longer than usual is ever *reviewed*.
+//! head. The worker's receipt acknowledges it. If the home is late, the block goes with a request to relay it instead.
+//! Either way the worker learns of the second copy with no further word from the source. Only a block that takes longer than usual is ever *reviewed*.
 //! [`Lanes`] says whether a copy goes unasked, and whether it is late.
 
 use std::cmp::Reverse;
@@ -15,7 +16,6 @@ use retune_compiler::NodeId;
 use super::ballots::Ballots;
 use super::block::{Block, Copy, Head, State};
 use super::choice::{Chooser, Vacancy, is_gone};
-use super::home_use::{HOME_TIMEOUT, crosses_twice};
 use super::lanes::{Lanes, Verdict};
 use crate::agent::Agent;
 use crate::machine::ms;
@@ -33,8 +33,6 @@ const MAX_COPIES: usize = CANDIDATES + 1;
 /// No block sets out while both of these are exceeded.
 const MAX_BLOCKS: usize = 32;
 const MAX_BYTES: usize = 256 << 20;
-/// No copy is held for the receipt of a local node that has left any block unanswered for this long.
-const HOLD_TIMEOUT: Duration = ms(100);
 /// A block is first reviewed after twice the usual time, and then after one of so many parts of its age, but at least
 /// this often. Otherwise a source that has fallen behind would spend its time on its backlog's timeouts.
 const AGE_PARTS: u32 = 8;
@@ -180,12 +178,47 @@ impl Copies {
         let Some(block) = find(&mut self.blocks, label) else { return };
         let index = block.index_of(|copy| copy.node == node).unwrap_or_else(|| block.add_copy(agent, node));
         let copy = &mut block.copies[index];
-        if copy.is_under_way() && !copy.is_local {
-            self.lanes.note_crossing(agent.now, copy.asked);
+        match (copy.is_under_way(), copy.is_local) {
+            (true, true) => self.lanes.note_local(agent.now, copy.asked),
+            (true, false) => self.lanes.note_crossing(agent.now, copy.asked),
+            (false, _) => {}
         }
         (copy.state, copy.is_late, block.no_copy_since) = (State::Stored(receipt), false, None);
-        if block.copies.iter().any(|it| it.node != node && (it.is_stored() || it.state == State::ToRelay)) {
+        for copy in block.copies.iter_mut().filter(|it| it.state == State::ToRelay && it.via == Some(node)) {
+            copy.state = State::Relayed;
+        }
+        if block.copies.iter().any(|it| it.node != node && it.is_stored()) {
             self.dirty.insert(frame);
+        }
+    }
+
+    /// `via` has passed a block on. It has the receipt, or else names the node that has refused the block.
+    pub fn relayed(
+        &mut self,
+        agent: &mut Agent,
+        via: NodeId,
+        label: Label,
+        outcome: Result<SignedReceipt, NodeId>,
+    ) {
+        let Key::Input { frame, .. } = label.key else { return };
+        let to = outcome.map_or_else(|node| node, |signed| signed.receipt.holder.node);
+        match outcome {
+            Ok(receipt) => self.stored(agent, to, label, receipt),
+            Err(_) => self.lanes.answered(agent.now, to, frame, 0, false),
+        }
+        let Some(block) = find(&mut self.blocks, label) else { return };
+        let [Some(first), Some(second)] = [via, to].map(|node| block.index_of(|it| it.node == node)) else {
+            return;
+        };
+        match (block.copies[first].state, outcome) {
+            (State::Stored(theirs), Ok(relayed)) => {
+                block.copies[first].partner = Some(relayed.receipt);
+                block.copies[second].partner = Some(theirs.receipt);
+            }
+            (_, Err(_)) if block.copies[second].is_relay() => {
+                block.dispatch(agent, &mut self.lanes, second, false)
+            }
+            _ => {}
         }
     }
 
@@ -302,18 +335,18 @@ impl Copies {
     /// Lets a copy go once it can take along the local receipt, and the next block's head if that is on its way.
     fn release_held(&mut self, agent: &mut Agent) {
         while let Some(&frame) = self.held.front() {
-            let is_prompt = |copy: &Copy| {
-                let oldest = || self.lanes.unanswered(copy.node).next();
-                copy.is_local
-                    && copy.is_under_way()
-                    && oldest().is_some_and(|(_, asked)| agent.now < asked + HOLD_TIMEOUT)
-            };
+            let is_awaited = |copy: &Copy| copy.is_local && copy.is_under_way();
+            let timeout = self.lanes.local_timeout();
+            let is_prompt = |copy: &Copy| is_awaited(copy) && agent.now < copy.asked + timeout;
             let mut awaited =
                 self.blocks.range(frame..frame + 2).filter(|(at, it)| **at == frame || it.head.is_some());
             if awaited.any(|(_, block)| block.copies.iter().any(is_prompt)) {
                 return;
             }
             self.held.pop_front();
+            if self.blocks.get(&frame).is_some_and(|block| block.copies.iter().any(is_awaited)) {
+                self.review(agent, frame);
+            }
             if let Some(block) = self.blocks.get_mut(&frame)
                 && let Some(index) = block.index_of(|copy| copy.state == State::Held)
             {
@@ -391,17 +424,14 @@ impl Copies {
             }
             let is_home = copy.is_local && agent.resolved.home_of(block.label.key) == Some(node);
             block.copies[index].is_late = match verdict {
+                // Later blocks pass a late home over, so this needs no budget.
+                _ if is_home => agent.now >= asked + self.lanes.local_timeout(),
                 Verdict::Queued | Verdict::OnTime => false,
-                // Later blocks pass a slow home over, so this needs no budget.
-                Verdict::Overdue if is_home => agent.now >= asked + HOME_TIMEOUT,
                 Verdict::Overdue => self.lanes.take_hedge(),
                 Verdict::Stalled => true,
             };
-            if is_home && block.copies[index].is_late {
-                self.chooser.home.was_late(agent.now, node, &block.nodes(Copy::is_stored));
-            }
         }
-        block.advance_relay(agent, &mut self.lanes);
+        block.give_up_relays(agent, &mut self.lanes);
     }
 
     /// Asks as many more nodes as it takes for two copies to be stored or to be expected.
@@ -425,25 +455,20 @@ impl Copies {
             refusers: &block.refusers,
             may_overflow: under_way < 2 || is_late,
         };
-        let chosen =
-            self.chooser.choose(agent, vacancy, |node| block.copies.iter().all(|it| it.node != node));
+        let chosen = self
+            .chooser
+            .choose(agent, &self.lanes, vacancy, |node| block.copies.iter().all(|it| it.node != node));
         let first = block.copies.len();
         chosen.iter().for_each(|&node| _ = block.add_copy(agent, node));
-        // A source that has a home may have a link that is made for one crossing.
-        if crosses_twice(agent, frame, block.place().1, &chosen)
-            && block.found_on.is_empty()
-            && self.lanes.is_willing(chosen[1])
-            && agent.resolved.runners(frame).contains(&chosen[1])
-        {
-            block.copies[first + 1].state = State::ToRelay;
-        }
         let holds_one = first == 0 && matches!(block.copies[..], [a, b] if a.is_local != b.is_local);
         for index in first..block.copies.len() {
-            let Copy { state, is_local, .. } = block.copies[index];
-            if state != State::ToRelay {
-                block.dispatch(agent, &mut self.lanes, index, holds_one && !is_local);
+            let Copy { node, is_local, .. } = block.copies[index];
+            match block.should_relay(agent, index) && !self.lanes.has_refused(node) {
+                true => block.copies[index].state = State::ToRelay,
+                false => block.dispatch(agent, &mut self.lanes, index, holds_one && !is_local),
             }
             self.held.extend((block.copies[index].state == State::Held).then_some(frame));
         }
+        block.request_relays(agent);
     }
 }

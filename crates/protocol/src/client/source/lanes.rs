@@ -29,6 +29,8 @@ const LOCAL_BYTES: f64 = (64 << 20) as f64;
 const MEMORY_PARTS: f64 = 8.0;
 /// A node that has left a block unanswered for this long is behind.
 const BEHIND: Duration = ms(300);
+/// A node beside the source is late with a block after this long, and twice the usual time.
+const LOCAL_SLACK: Duration = ms(100);
 /// Tiny blocks gain little from going unasked.
 const MAX_UNASKED: usize = 128;
 
@@ -49,6 +51,8 @@ pub(super) struct Lanes {
     answered: Option<Time>,
     answer_time: Average,
     lateness: Lateness,
+    /// How many seconds the nodes beside the source usually take.
+    local_time: Average,
     /// The blocks that must be stored before the whole burst of hedges is there again.
     debt: u32,
 }
@@ -60,6 +64,7 @@ struct Lane {
     unanswered: BTreeMap<(u64, usize), Time>,
     /// When it last stored a block, unless it has refused one since.
     stored: Option<Time>,
+    has_refused: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -86,9 +91,9 @@ pub(super) fn window(agent: &Agent, frame: u64, node: NodeId, is_local: bool) ->
 }
 
 impl Lanes {
-    /// Whether the last thing that a node did with a block was to store it.
-    pub fn is_willing(&self, node: NodeId) -> bool {
-        self.lanes.get(&node).is_some_and(|lane| lane.stored.is_some())
+    /// Whether the last thing that a node did with a block was to refuse it.
+    pub fn has_refused(&self, node: NodeId) -> bool {
+        self.lanes.get(&node).is_some_and(|lane| lane.has_refused)
     }
 
     /// A node is to store a block. Returns whether that may go unasked, if so many blocks fit its `window`.
@@ -111,7 +116,7 @@ impl Lanes {
     pub fn answered(&mut self, now: Time, node: NodeId, frame: u64, len: usize, is_stored: bool) {
         let lane = self.lanes.entry(node).or_default();
         lane.unanswered.extract_if((frame, 0)..=(frame, len), |_, _| true).count();
-        lane.stored = is_stored.then_some(now);
+        (lane.stored, lane.has_refused) = (is_stored.then_some(now), !is_stored);
     }
 
     pub fn lost(&mut self, node: NodeId) {
@@ -135,6 +140,22 @@ impl Lanes {
             (self.passed, self.passed_after) = (asked, took);
         }
         (self.answered, self.debt) = (Some(now), self.debt.saturating_sub(1));
+    }
+
+    /// A node beside the source has stored a block that was `asked` for then.
+    pub fn note_local(&mut self, now: Time, asked: Time) {
+        self.local_time.record((now - asked).min(2 * self.local_timeout()).as_secs_f64(), 1.0, MEMORY);
+    }
+
+    /// How long a node beside the source may take. It is late if it has stopped, or is far slower than the others. If all
+    /// are behind it is not, since a relay would add to the overload.
+    pub fn local_timeout(&self) -> Duration {
+        LOCAL_SLACK + 2 * self.usual().min(Duration::from_secs_f64(self.local_time.get().unwrap_or(0.0)))
+    }
+
+    /// Whether a node beside the source is late with any block.
+    pub fn is_lagging(&self, now: Time, node: NodeId) -> bool {
+        self.unanswered(node).next().is_some_and(|(_, asked)| now >= asked + self.local_timeout())
     }
 
     /// How long another machine usually takes to store a block.

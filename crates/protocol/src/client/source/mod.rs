@@ -454,7 +454,7 @@ impl Client for Source {
                 writer.copies.ballots.count(self.agent.now, node, label, vote)
             }
             (Message::Relayed { label, receipt }, Phase::Writing(writer)) => {
-                writer.copies.stored(&self.agent, receipt.receipt.holder.node, label, receipt)
+                writer.copies.relayed(&mut self.agent, node, label, receipt)
             }
             (Message::Grant { label }, Phase::Writing(writer)) => {
                 writer.copies.granted(&mut self.agent, node, label)

@@ -3,6 +3,7 @@
 //! The blocks of a dead worker's frame lie on all the homes, which all turn to the same replacement. So a copy waits
 //! for its receiver's grant as a source's block does, and both ends pace the *calm* ones, which hold up no output.
 //! A *move* is a calm copy of a block that has two already, as in a drain. Moves come last, and keep no queue on a link.
+//! Only a [relay](super::relays) goes unasked, as the source's own copy would have.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -46,6 +47,7 @@ pub(super) struct CopySender {
 /// Why a block is copied, the most pressing first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Need {
+    Relay,
     Urgent,
     Calm,
     Move,
@@ -82,13 +84,19 @@ impl CopySender {
         self.queued.insert((if is_calm { Need::Calm } else { Need::Urgent }, key), to);
     }
 
+    /// It takes the place of any copy that is under way, since the source has given that up.
+    pub fn queue_relay(&mut self, key: Key, to: NodeId) {
+        self.transfers.remove(&key);
+        self.queued.insert((Need::Relay, key), to);
+    }
+
     pub fn queue_move(&mut self, key: Key, to: NodeId) {
         self.queued.insert((Need::Move, key), to);
     }
 
     pub fn contains(&self, key: Key) -> bool {
         self.transfers.contains_key(&key)
-            || [Need::Urgent, Need::Calm, Need::Move]
+            || [Need::Relay, Need::Urgent, Need::Calm, Need::Move]
                 .iter()
                 .any(|&need| self.queued.contains_key(&(need, key)))
     }
@@ -143,7 +151,7 @@ impl CopySender {
             .iter()
             .take(LOOKAHEAD)
             .find(|&(&(need, _), &to)| windows.get(&(need, to)) < Some(&WINDOW_BYTES))
-            && let is_calm = need != Need::Urgent
+            && let is_calm = need > Need::Urgent
             && (need != Need::Move || moves_left > 0)
             && (!is_calm || self.bandwidth.has_credit(agent.now))
         {
@@ -158,9 +166,13 @@ impl CopySender {
             self.bandwidth.spend(agent.now, label.len);
             *windows.entry((need, to)).or_default() += window_bytes(label);
             moves_left -= usize::from(need == Need::Move);
-            self.transfers.insert(key, Transfer { label, to, need, step: Step::Offered, deadline });
-            agent.send(Link::Node(to), Message::OfferCopy { item, is_calm });
-            agent.watch(to);
+            let is_unasked = need == Need::Relay && label.len <= WINDOW_BYTES;
+            let step = if is_unasked { Step::Granted } else { Step::Offered };
+            self.transfers.insert(key, Transfer { label, to, need, step, deadline });
+            if !is_unasked {
+                agent.send(Link::Node(to), Message::OfferCopy { item, is_calm });
+                agent.watch(to);
+            }
         }
     }
 

@@ -262,9 +262,7 @@ impl Storage {
             return;
         }
         self.repair.expect(cx.agent.now, label.key);
-        if let Some(to) = self.relays.destination(label.key) {
-            self.repair.sender.queue(label.key, to, false);
-        }
+        self.send_relay(label.key);
         if !held.is_head {
             self.excess_replicas.suspect(&cx.agent, label.key);
         }

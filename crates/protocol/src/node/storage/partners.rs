@@ -71,11 +71,9 @@ impl Storage {
     /// A copy that we sent has been stored.
     pub(super) fn stored(&mut self, cx: &mut Context, node: NodeId, label: Label, receipt: SignedReceipt) {
         self.repair.sender.answered(cx.agent.now, label.key);
-        if let Some(source) = self.relays.end(label.key) {
-            cx.agent.send(source, Message::Relayed { label, receipt });
-        }
         let (from, theirs) = (Link::Node(node), receipt.receipt);
-        if self.believes(cx, from, theirs)
+        if !self.end_relay(cx, node, label, receipt)
+            && self.believes(cx, from, theirs)
             && self.learn(cx, label, theirs.holder)
             && let Some(ours) = cx.receipt()
         {
@@ -83,8 +81,9 @@ impl Storage {
         }
     }
 
-    pub(super) fn refused(&mut self, cx: &Context, node: NodeId, label: Label) {
+    pub(super) fn refused(&mut self, cx: &mut Context, node: NodeId, label: Label) {
         self.repair.refused(cx.agent.now, node, label.key);
+        self.relay_refused(cx, node, label);
     }
 
     pub(super) fn compare(&mut self, cx: &mut Context, from: Link, items: Vec<Item>, theirs: Receipt) {

@@ -14,7 +14,6 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use retune_compiler::NodeId;
 
 use super::Storage;
 use crate::model::block::{Holder, Item, Key, Label, Refusal};
@@ -195,22 +194,6 @@ impl Storage {
         {
             let news = holders.iter().filter(|it| self.sightings.note(label.key, it.node));
             self.dirty.extend(news.map(|_| label.key));
-        }
-    }
-
-    /// A source may have only its own blocks relayed, only to their runners, and only while they lack a second copy.
-    /// One that is still being written goes once it is synced.
-    pub(super) fn relay(&mut self, cx: &Context, from: Link, label: Label, secret: Secret, to: NodeId) {
-        let Key::Input { frame, .. } = label.key else { return };
-        let item = self.block_index.latest(label.key);
-        if item.is_some_and(|item| item.label == label && item.replicated < label.len)
-            && self.is_opener(cx, label, secret)
-            && Some(to) != cx.agent.me
-            && cx.agent.resolved.runners(frame).contains(&to)
-            && self.relays.begin(label.key, from, to)
-            && self.block_index.held.get(&label.key).is_some_and(|held| held.item.label == label)
-        {
-            self.repair.sender.queue(label.key, to, false);
         }
     }
 
