@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use retune_compiler::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::Nodes;
@@ -19,6 +20,8 @@ const PAGES: u64 = 512;
 /// A deal takes no more than 20 bytes.
 const MAX_PAGES_IN_A_COMMIT: usize = MAX_DEALS_BYTES / (20 * PAGE_DEALS as usize);
 const PAGE_KEY: &str = "deals/";
+/// Every batch names the nodes that are spared, so there are no more than these.
+pub(crate) const MAX_SPARED: usize = 64;
 
 /// The holders of all frames from this one to the next deal's.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,6 +48,7 @@ pub struct DealBatch {
     since: Option<u64>,
     deals: Vec<Deal>,
     through: DealCursor,
+    spared: Nodes,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -53,6 +57,8 @@ pub struct DealLog {
     deals: VecDeque<Deal>,
     /// How many deals have been dropped from the front.
     trimmed: u64,
+    /// The homes that sources should pass over for now, since their machines are weak. This is not stored.
+    spared: Nodes,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -66,6 +72,10 @@ struct Page {
 impl DealBatch {
     pub fn deals(&self) -> &[Deal] {
         &self.deals
+    }
+
+    pub(crate) fn spared(&self) -> &[NodeId] {
+        &self.spared
     }
 
     /// All that it names.
@@ -101,6 +111,14 @@ impl DealLog {
         self.deals.len() as u64 >= (PAGES - 2) * PAGE_DEALS
     }
 
+    pub fn is_spared(&self, node: NodeId) -> bool {
+        self.spared.contains(&node)
+    }
+
+    pub(crate) fn spare(&mut self, nodes: Nodes) {
+        self.spared = nodes;
+    }
+
     pub(crate) fn begin_term(&mut self, term: u64) {
         self.cursor.term = term;
     }
@@ -129,7 +147,8 @@ impl DealLog {
             std::cmp::Ordering::Greater => Some(u64::MAX),
         };
         let first = self.deals.partition_point(|deal| Some(deal.from_frame) < since);
-        DealBatch { run, since, deals: self.deals.range(first..).cloned().collect(), through: self.cursor }
+        let deals = self.deals.range(first..).cloned().collect();
+        DealBatch { run, since, deals, through: self.cursor, spared: self.spared.clone() }
     }
 
     /// Returns the frames whose holders may have changed, if the batch brought anything new that fits.
@@ -146,7 +165,7 @@ impl DealLog {
             }
             _ => return None,
         };
-        self.cursor = new;
+        (self.cursor, self.spared) = (new, batch.spared);
         Some(changed)
     }
 
@@ -190,8 +209,6 @@ impl DealLog {
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
-
-    use retune_compiler::NodeId;
 
     use super::*;
 

@@ -11,6 +11,7 @@ use retune_rights::limits::*;
 use serde::Serialize;
 
 use crate::model::block::{Item, Key};
+use crate::model::deals::MAX_SPARED;
 use crate::model::view::{Adopted, Amendment, Amendments, CANDIDATES, MAX_JURORS, Profile, Run, TableEntry};
 use crate::wire::report::{AwaitedState, ClientReport, ConsumerReport, NodeReport, SourceReport, Waiting};
 use crate::wire::request::{Addition, NodeSelection, Request, Submission, Switch, Target};
@@ -51,7 +52,10 @@ impl Message {
             AnswerGrant { .. } | AnswerPart { .. } | NotCached { .. } => Ok(()),
             TestLink | Echo { .. } | Echoed { .. } => Ok(()),
             Bid(bid) => check_duration(bid.left.unwrap_or_default()),
-            Dealt { batch, .. } => batch.frames().try_for_each(check_frame),
+            Dealt { batch, .. } => {
+                at_most("the number of spared nodes", batch.spared().len(), MAX_SPARED)?;
+                batch.frames().try_for_each(check_frame)
+            }
             Load(load) => {
                 let times =
                     [load.stored_ago, load.processor.queued, load.processor.per_frame.unwrap_or_default()];

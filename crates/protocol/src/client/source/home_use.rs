@@ -1,7 +1,7 @@
 //! Decides whether a block's first copy goes to the source's [home](crate::model::homes).
 //!
-//! The dealer cannot steer input away from a home, so the source itself passes over one that is late or has its share
-//! of the backlog. Such blocks go to the frame's first two runners, as they would with no home. The source still sends
+//! The source passes over a home that is late, that has its share of the backlog, or that the dealer spares because
+//! its machine is weak. Such blocks go to the frame's first two runners, as they would with no home. The source still sends
 //! them only once, and has the first runner relay them to the second.
 
 use std::collections::VecDeque;
@@ -30,6 +30,7 @@ impl HomeUse {
         let is_usable = resolved.homes.of(&resolved.view, frame, source).is_some_and(|home| {
             self.has_room(resolved.view.marks.first_frame, frame, max_frames(resolved, frame, home))
                 && !lanes.is_lagging(agent.now, home)
+                && !resolved.deals.is_spared(home)
         });
         if is_usable { resolved.holders(frame, source) } else { resolved.runners(frame) }
     }

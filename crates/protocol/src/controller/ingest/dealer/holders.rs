@@ -13,6 +13,8 @@ pub(super) struct Claimant {
     pub is_excluded: bool,
     /// It has its share of the backlog on its disk already.
     pub is_full: bool,
+    /// See [`super::sparing`]. It is used only if all others are full.
+    pub is_spared: bool,
     /// See [`super::weights::Weight`] for these.
     pub is_hopeless: bool,
     pub claim: f64,
@@ -22,8 +24,10 @@ pub(super) struct Claimant {
 /// The worker, the second holder and the spare. `previous` is the worker of the frame before, if it can be the second.
 pub(super) fn choose(mut line: Vec<Claimant>, previous: Option<NodeId>, roster: &Roster) -> Nodes {
     // The disks have room to do without a hopeless node, as they would if it were dead. So it gets only its trials.
-    let strongest = line.iter().filter(|it| !it.is_excluded).map(|it| it.claim).fold(0.0, f64::max);
-    let class = |it: &Claimant| (it.is_excluded, it.is_full || (it.is_hopeless && it.claim < strongest));
+    let strongest =
+        line.iter().filter(|it| !it.is_excluded && !it.is_spared).map(|it| it.claim).fold(0.0, f64::max);
+    let is_put_off = |it: &Claimant| it.is_full || it.is_spared || (it.is_hopeless && it.claim < strongest);
+    let class = |it: &Claimant| (it.is_excluded, is_put_off(it));
     line.sort_by(|a, b| class(a).cmp(&class(b)).then(b.claim.total_cmp(&a.claim)));
 
     let second = previous.filter(|_| line.iter().filter(|it| !it.is_excluded).count() >= 2);
@@ -36,6 +40,7 @@ pub(super) fn choose(mut line: Vec<Claimant>, previous: Option<NodeId>, roster: 
         prefer(&mut rest, |it| !it.is_excluded && holders.iter().all(|&node| host(node) != host(it.node)));
         let is_spare = holders.len() == 2;
         if is_spare {
+            prefer(&mut rest, |it| !it.is_spared);
             // A spare needs no room to take a task over, so one that is full but far quicker can relieve slow holders.
             let best = rest.iter().map(|it| it.health).fold(0.0, f64::max);
             prefer(&mut rest, |it| it.health >= best / 2.0);

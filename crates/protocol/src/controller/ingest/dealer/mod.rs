@@ -2,6 +2,7 @@
 //!
 //! [`gauge`] times each node's frames on the dealer's own clock, [`weights`] has the rule, and [`holders`] fills a
 //! deal's three places. The previous frame's node is the second runner. It holds the blocks that no home takes.
+//! [`sparing`] relieves the machines whose sources trail.
 //!
 //! It hears only from nodes, and speaks once a round, so its load does not grow with frames times sources. In a large
 //! cluster a round goes to the clients and to the nodes that it concerns. The others catch up with their next heartbeat.
@@ -9,6 +10,7 @@
 mod frontier;
 mod gauge;
 mod holders;
+mod sparing;
 mod weights;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -19,6 +21,7 @@ use retune_compiler::{Circuit, NodeId, seat};
 use self::frontier::{Frontier, RATE_WINDOW};
 use self::gauge::Gauge;
 use self::holders::Claimant;
+use self::sparing::Sparing;
 use self::weights::{Pace, Reading, Weight, weigh};
 use crate::agent::DEALER_TIMEOUT;
 use crate::estimate::{Average, SLACK};
@@ -90,6 +93,7 @@ pub(in crate::controller) struct Dealer {
     last_round: Time,
     /// The frames by which a source may trail the others only because its report is older.
     max_trail: u64,
+    sparing: Sparing,
     /// The frames that each node holds as either of their first two runners, and those that it holds as the first.
     held: Tally,
     held_as_worker: Tally,
@@ -157,6 +161,7 @@ impl Dealer {
             is_listening: true,
             last_round: now,
             max_trail: u64::MAX,
+            sparing: Sparing::default(),
             held: Tally::new(2, &log),
             held_as_worker: Tally::new(1, &log),
             unasked: Tally::new(1, &log),
@@ -265,6 +270,9 @@ impl Dealer {
         let lead = LEAD + 2 * deal_interval(table.roster.0.len()) + self.lag();
         let frames_in = |time: Duration| (rate * time.as_secs_f64()).ceil() as u64;
         self.max_trail = frames_in(heartbeat_interval(table.roster.0.len()) + LEAD).max(1);
+        let mut trailing = table.trailing.clone();
+        trailing.retain(|_, frames| *frames > self.max_trail && table.deals_by_queue);
+        self.log.spare(self.sparing.review(now, &trailing, table.shares.len()));
         // A stream at rest may start again at any rate, so every node then gets a frame in advance.
         let is_idle = self.frontier.moved().is_none_or(|moved| now > moved + IDLE_TIMEOUT);
         let ahead = frames_in(lead).max(if is_idle { nodes } else { 1 }) + table.span;
@@ -380,10 +388,15 @@ impl Dealer {
         now.saturating_sub(owed_since + self.lag() + deal_interval(nodes)).min(IDLE_TIMEOUT)
     }
 
+    /// Whether a source beside the node trails, or would if it were not spared.
+    fn is_relieved(&self, node: NodeId, table: &Table) -> bool {
+        self.log.is_spared(node) || table.trailing.get(&node).is_some_and(|&frames| frames > self.max_trail)
+    }
+
     /// How many times its quota a node may hold. Otherwise the homes of trailing sources would be left with all the room
     /// once the others had run ahead to the limit, and would get all the frames.
     fn leeway(&self, table: &Table) -> f64 {
-        let spared = table.trailing.values().filter(|&&frames| frames > self.max_trail).count();
+        let spared = table.shares.iter().filter(|&&(node, _)| self.is_relieved(node, table)).count();
         // With only the spared shares added, there would be no choice left among the others at the limit.
         MAX_LEEWAY.min(1.0 + 2.0 * spared as f64 / table.shares.len().max(1) as f64)
     }
@@ -399,14 +412,14 @@ impl Dealer {
             let quota = backlog * (2.0 * f64::from(share.unwrap_or(0)) / total_share - at_home);
             let as_worker = self.held_as_worker.of(node);
             let held = as_worker as f64 + (self.held.of(node) - as_worker) as f64 * table.homeless;
-            let is_trailing = table.trailing.get(&node).is_some_and(|&frames| frames > self.max_trail);
             let waited =
                 last_turn.map_or(from / frames + table.shares.len() as u64, |turn| (from - turn) / frames);
             let jitter = (mix(from << 20 | u64::from(node.0)) % 512) as f64 / 512.0 * MAX_JITTER;
             Claimant {
                 node,
                 is_excluded: share.is_none(),
-                is_full: held > quota * if is_trailing { 1.0 } else { leeway },
+                is_full: held > quota * if self.is_relieved(node, table) { 1.0 } else { leeway },
+                is_spared: self.log.is_spared(node),
                 is_hopeless: weight.is_hopeless,
                 claim: weight.claim(waited as f64 + 0.5 + jitter, self.weighed.1),
                 health: weight.health(),
@@ -418,6 +431,7 @@ impl Dealer {
                 && table.roster.serves(node)
                 && self.silence(now, node, table) < SLACK
                 && !self.nodes[&node].weight.is_crawling
+                && !self.log.is_spared(node)
         });
         holders::choose(pool.into_iter().map(claimant).collect(), previous, table.roster)
     }
