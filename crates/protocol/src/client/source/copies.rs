@@ -16,6 +16,7 @@ use retune_compiler::NodeId;
 use super::ballots::Ballots;
 use super::block::{Block, Copy, Head, State};
 use super::choice::{Chooser, Vacancy, is_gone};
+use super::flight::Flight;
 use super::lanes::{Lanes, Verdict};
 use crate::agent::Agent;
 use crate::machine::ms;
@@ -55,6 +56,7 @@ pub(super) struct Copies {
     reviews: BinaryHeap<Reverse<(Time, u64)>>,
     chooser: Chooser,
     lanes: Lanes,
+    flight: Flight,
     /// The frame after the last that has set out.
     next_frame: u64,
 }
@@ -80,6 +82,7 @@ impl Copies {
             reviews: BinaryHeap::new(),
             chooser: Chooser::default(),
             lanes: Lanes::default(),
+            flight: Flight::default(),
             next_frame: 0,
         }
     }
@@ -159,6 +162,7 @@ impl Copies {
 
     pub fn drop_before(&mut self, frame: u64) {
         self.ballots.drop_before(frame);
+        self.flight.drop_before(frame);
         while let Some((&first, _)) = self.blocks.first_key_value().filter(|&(&first, _)| first < frame) {
             self.remove(first);
         }
@@ -307,6 +311,7 @@ impl Copies {
             match block.receipts(agent) {
                 Some(receipts) => {
                     on_stored(frame, block.label);
+                    self.flight.land(agent.now, frame);
                     self.acknowledge(agent, frame, receipts);
                 }
                 None => self.review(agent, frame),
@@ -318,9 +323,10 @@ impl Copies {
             && frame < limit
             && !self.ballots.is_open(frame)
             && (agent.resolved.is_routable(frame) || follows_a_gap(frame))
-            && (self.has_room() || self.oldest().is_some_and(|(oldest, _)| oldest == frame))
+            && (self.has_room(frame) || self.oldest().is_some_and(|(oldest, _)| oldest == frame))
         {
             self.unstarted.remove(&frame);
+            self.flight.set_out(agent.now, frame);
             self.started_bytes += self.blocks[&frame].label.len;
             self.next_frame = self.next_frame.max(frame + 1);
             self.review(agent, frame);
@@ -385,9 +391,10 @@ impl Copies {
         self.postponed.drain(..).for_each(|(node, message)| agent.send(Link::Node(node), message));
     }
 
-    fn has_room(&self) -> bool {
+    fn has_room(&self, frame: u64) -> bool {
         let started = self.blocks.len() - self.unstarted.len();
-        started < MAX_BLOCKS || (self.started_bytes < MAX_BYTES && started < MAX_OFFERS / 2)
+        (started < MAX_BLOCKS || (self.started_bytes < MAX_BYTES && started < MAX_OFFERS / 2))
+            && (frame < self.next_frame || self.flight.has_room(self.blocks[&frame].label.len))
     }
 
     /// Gives up on the copies that are late, asks for those that the block lacks, and says when to look again.

@@ -9,6 +9,7 @@ mod choice;
 mod copies;
 mod draft;
 mod filling;
+mod flight;
 mod handover;
 mod home_use;
 mod lanes;
