@@ -25,7 +25,7 @@ from quota import Quota
 MACHINES = 12
 LINK_MB = 18
 SLOW_SHARE = 0.4
-WEAK_CORES = float(os.environ.get("WEAK_CORES", 0.05))
+WEAK_CORES = 0.05
 BLOCK_BYTES = 384 << 10
 HOLD = 12
 SCENARIOS = Path(__file__).resolve().parents[2] / "scenarios"

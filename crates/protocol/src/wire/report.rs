@@ -183,6 +183,8 @@ pub struct SourceReport {
     pub next_frame: u64,
     /// Whether it would give its turn to a successor.
     pub is_movable: bool,
+    /// See [`Source::stored_frames`](crate::Source::stored_frames).
+    pub stored_frames: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

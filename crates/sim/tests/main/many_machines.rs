@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use retune_sim::scale::{Cluster, Figures, Setup};
+use retune_sim::scale::{Cluster, Figures, Overload, Setup};
 
 const PROMISE: Duration = Duration::from_millis(500);
 const SECOND: Duration = Duration::from_secs(1);
@@ -24,6 +24,44 @@ fn start(program: &str, nodes: usize, frames_per_second: f64) -> Cluster {
     });
     cluster.run(4 * SECOND);
     cluster
+}
+
+/// Twelve machines have a node and a source of three antennas each, and a round trip takes 40 ms.
+fn twelve_machines(link_rate: f64, frames_per_second: f64, overloads: &[Overload]) -> Cluster {
+    let defines = [("antennas".into(), "36".into()), ("beams".into(), "4".into())];
+    let loaded =
+        retune_stages::load(concat!(env!("CARGO_MANIFEST_DIR"), "/../../programs/kestrel.toml"), defines);
+    let mut cluster = Cluster::start(Setup {
+        program: loaded.unwrap_or_else(|error| panic!("{}", error.render())).program,
+        layout: "dealt".into(),
+        frames_per_second,
+        nodes: 12,
+        cores_per_node: 1,
+        shared_cores: None,
+        sources: 12,
+        has_homes: true,
+        consumers: 1,
+        link_rate,
+        seed: 1,
+    });
+    cluster.impose(Overload::Latency(SECOND / 50));
+    overloads.iter().for_each(|&overload| cluster.impose(overload));
+    cluster.run(8 * SECOND);
+    cluster
+}
+
+#[test]
+fn a_machine_that_can_only_just_send_its_input_is_left_to_do_that() {
+    let figures = twelve_machines(1e8, 40.0, &[Overload::WeakHost(0.025)]).run(12 * SECOND);
+    assert!(figures.median_delay < SECOND && figures.p99_delay < 2 * SECOND, "{figures:?}");
+}
+
+#[test]
+fn links_that_are_nearly_full_or_uneven_are_not_tipped_over_by_relays() {
+    for (rate, weakest) in [(39.0, 1.0), (31.0, 0.4)] {
+        let figures = twelve_machines(18e6, rate, &[Overload::WeakLinks(weakest)]).run(12 * SECOND);
+        assert!(figures.p99_delay < SECOND * 3 / 2, "{figures:?}");
+    }
 }
 
 fn assert_smooth(figures: Figures) {

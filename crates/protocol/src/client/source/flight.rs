@@ -14,7 +14,7 @@ use crate::machine::ms;
 /// The queue that a source may build, beyond twice the time that a block takes with none.
 const QUEUE: Duration = ms(100);
 /// So many blocks may always be in flight, and so many bytes. A stream that was at rest starts with these.
-const MIN_BLOCKS: u64 = 8;
+const MIN_BLOCKS: usize = 8;
 const MIN_BYTES: usize = 4 << 20;
 /// The least time of a block is taken over the last one or two spans of this length.
 const SPAN: Duration = ms(2000);
@@ -32,7 +32,7 @@ pub(super) struct Flight {
 impl Flight {
     /// Whether a block of this length may set out.
     pub fn has_room(&self, len: usize) -> bool {
-        self.flying.len() < self.landed.len() + (MIN_BLOCKS as usize).max(MIN_BYTES / len.max(1))
+        self.flying.len() < self.landed.len() + MIN_BLOCKS.max(MIN_BYTES / len.max(1))
     }
 
     pub fn set_out(&mut self, now: Time, frame: u64) {
@@ -58,5 +58,38 @@ impl Flight {
 
     pub fn drop_before(&mut self, frame: u64) {
         while self.flying.pop_front_if(|(first, _)| *first < frame).is_some() {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A source with an endless backlog has a link that takes `each` for a block of 1 MiB, and 40 ms for a round trip.
+    /// The frame `stuck` is never acknowledged. Returns how many are in 3 s, and the longest time that one took.
+    fn drain(each: Duration, stuck: u64) -> (u64, Duration) {
+        let (mut flight, mut link) = (Flight::default(), VecDeque::new());
+        let (mut next, mut free, mut landed, mut longest) = (0, Time::ZERO, 0, Duration::ZERO);
+        for now in (0..3000).map(ms) {
+            while let Some((frame, sent, _)) = link.pop_front_if(|&mut (_, _, due)| due <= now) {
+                flight.land(now, frame);
+                (landed, longest) = (landed + 1, longest.max(now - sent));
+            }
+            while flight.has_room(1 << 20) {
+                flight.set_out(now, next);
+                free = free.max(now) + each;
+                link.extend((next != stuck).then_some((next, now, free + ms(40))));
+                next += 1;
+            }
+        }
+        (landed, longest)
+    }
+
+    #[test]
+    fn a_backlog_fills_a_link_of_any_rate_and_builds_little_queue() {
+        for (each, stuck) in [(1, u64::MAX), (10, u64::MAX), (10, 0)] {
+            let (landed, longest) = drain(ms(each), stuck);
+            assert!(landed * each > 2400 && longest < ms(400), "{landed} blocks took up to {longest:?}");
+        }
     }
 }

@@ -513,6 +513,7 @@ impl Client for Source {
             is_busy: self.is_busy(),
             next_frame: self.writer().map_or(0, |writer| writer.copies.next_frame()),
             is_movable: self.turn.is_movable,
+            stored_frames: self.stored_frames(),
         };
         if std::mem::replace(&mut self.reported, report.acknowledged) == report.acknowledged && report.is_busy
         {

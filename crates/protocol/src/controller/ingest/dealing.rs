@@ -49,12 +49,17 @@ impl Ingest {
         let pieces = run.plans.values().flat_map(|plan| &plan.plan.pieces);
         let draft = &seen.log.draft;
         let quotas = draft.homes.quotas(&draft.view, dealer.next_frame());
+        let mut sources = vec![Vec::new(); run.graph.inputs.len()];
+        for (source, entry) in view.sources.iter().enumerate().filter(|(_, entry)| entry.end.is_none()) {
+            sources[entry.input].push((source, draft.homes.beside(view, u64::MAX, source)));
+        }
         let table = Table {
             roster: &view.roster,
             shares: &placement.shares,
             circuit: placement.circuit,
             homes: &quotas.map(|(node, quota)| (node, quota.taken(1.0))).collect(),
             trailing: &trailing_homes(seen, run),
+            sources: &sources,
             homeless: draft.homeless_part(dealer.next_frame()),
             first_frame: marks.first_frame,
             ingested: marks.ingested.0.div_ceil(frame),

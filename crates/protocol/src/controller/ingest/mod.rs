@@ -66,6 +66,7 @@ impl Ingest {
 
     /// Records a source's report. `has_advanced` says that more of its tokens are acknowledged than before.
     pub fn hear_source(&mut self, now: Time, report: &SourceReport, has_advanced: bool) {
+        self.dealer.iter_mut().for_each(|dealer| dealer.hear_source(now, report));
         self.absences.hear(now, report);
         self.silences.hear_source(now, report.source);
         if has_advanced {

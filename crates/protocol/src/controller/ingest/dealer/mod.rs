@@ -21,7 +21,7 @@ use retune_compiler::{Circuit, NodeId, seat};
 use self::frontier::{Frontier, RATE_WINDOW};
 use self::gauge::Gauge;
 use self::holders::Claimant;
-use self::sparing::Sparing;
+use self::sparing::{Sources, Sparing};
 use self::weights::{Pace, Reading, Weight, weigh};
 use crate::agent::DEALER_TIMEOUT;
 use crate::estimate::{Average, SLACK};
@@ -30,7 +30,7 @@ use crate::model::deals::{DealBatch, DealCursor, DealLog};
 use crate::model::view::{Roster, RunId};
 use crate::rng::mix;
 use crate::settings::{IDLE_TIMEOUT, heartbeat_interval};
-use crate::wire::report::{Load, deal_interval, hears_every_round};
+use crate::wire::report::{Load, SourceReport, deal_interval, hears_every_round};
 use crate::{Nodes, Time, timeline};
 
 /// Frames are dealt this long before they are due, plus the time that it takes to hear and be heard.
@@ -61,6 +61,7 @@ pub(in crate::controller) struct Table<'a> {
     pub homeless: f64,
     /// By how many frames a source beside each node trails the other sources.
     pub trailing: &'a BTreeMap<NodeId, u64>,
+    pub sources: &'a [Sources<'a>],
     /// Frames: the first that is kept, the first that is not acknowledged, the first that no consumer has asked
     /// for, and the first that sources may not send.
     pub first_frame: u64,
@@ -209,7 +210,7 @@ impl Dealer {
 
     /// How well a node keeps up with its frames, from 0 to 1.
     pub fn fitness(&self, node: NodeId) -> Option<f64> {
-        self.nodes.get(&node).map(|seat| seat.weight.fitness())
+        self.nodes.get(&node).map(|seat| if self.log.is_spared(node) { 0.0 } else { seat.weight.fitness() })
     }
 
     /// Returns whether the node waits for a deal that has been made already.
@@ -229,6 +230,11 @@ impl Dealer {
         let gauge = &mut seat_of(&mut self.nodes, node, now).gauge;
         gauge.hear(now, load, &self.frontier);
         gauge.awaits(dealt.end)
+    }
+
+    pub fn hear_source(&mut self, now: Time, report: &SourceReport) {
+        let lateness = report.stored_frames.map(|frame| self.age(now, frame));
+        self.sparing.hear(report.source, lateness.unwrap_or_default());
     }
 
     pub fn is_due(&self, now: Time, nodes: usize) -> bool {
@@ -270,9 +276,9 @@ impl Dealer {
         let lead = LEAD + 2 * deal_interval(table.roster.0.len()) + self.lag();
         let frames_in = |time: Duration| (rate * time.as_secs_f64()).ceil() as u64;
         self.max_trail = frames_in(heartbeat_interval(table.roster.0.len()) + LEAD).max(1);
-        let mut trailing = table.trailing.clone();
-        trailing.retain(|_, frames| *frames > self.max_trail && table.deals_by_queue);
-        self.log.spare(self.sparing.review(now, &trailing, table.shares.len()));
+        if table.deals_by_queue {
+            self.log.spare(self.sparing.review(now, table.sources, table.shares.len()));
+        }
         // A stream at rest may start again at any rate, so every node then gets a frame in advance.
         let is_idle = self.frontier.moved().is_none_or(|moved| now > moved + IDLE_TIMEOUT);
         let ahead = frames_in(lead).max(if is_idle { nodes } else { 1 }) + table.span;

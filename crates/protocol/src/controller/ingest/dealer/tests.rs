@@ -104,6 +104,7 @@ impl Cluster {
             homes: &BTreeMap::new(),
             homeless: self.homeless,
             trailing: &self.trailing,
+            sources: &[],
             circuit: None,
             first_frame: 0,
             ingested: self.ingested,
