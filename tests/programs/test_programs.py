@@ -145,6 +145,7 @@ CASES = {
     "stokes": ({"beams": 4, **ARRAY}, lambda: antennas(2_400_000).reshape(-1, 6, 2, 2)),
     "tracking": ({"beams": 4, "delays": DELAYS, **ARRAY}, lambda: antennas(2_400_000)),
     "correlator": (ARRAY, lambda: antennas(2_400_000)),
+    "pulsar": ({"dm": 2, "points": 8192, "period": 1e-3, "seconds": 0.01}, lambda: antennas(250_000).reshape(-1, 2, 2)),
 }
 
 

@@ -141,6 +141,7 @@ impl Generator {
                 let halved = [format!("{new}=2"), format!("{name}={}", len / 2)];
                 (one, vec![with(1, &[format!("{new}={len}")]), with(2, &[merged]), with(1, &halved)])
             }
+            "fft" | "ifft" => (one, vec![along]),
             "stack" => (one, vec![format!("axis = '{new}={n}'"), format!("axis = '{new}=16', step = 12")]),
             _ => (one, vec![plain_arguments(kind).into()]),
         };

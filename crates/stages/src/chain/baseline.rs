@@ -56,6 +56,6 @@ pub(super) fn follow(mean: &mut f32, power: f32) -> f32 {
 
 /// Processors disagree on which NaN an operation gives, so all become the same one.
 #[inline(always)]
-fn one_nan(value: f32) -> f32 {
+pub(super) fn one_nan(value: f32) -> f32 {
     f32::from_bits(if value.is_nan() { 0x7fc0_0000 } else { value.to_bits() })
 }

@@ -1,6 +1,6 @@
 //! The polyphase filter bank: a filter folds `taps` stretches of samples into one, and an FFT splits that.
 
-use std::f64::consts::{PI, TAU};
+use std::f64::consts::PI;
 use std::sync::{Arc, OnceLock};
 
 use bytemuck::{cast_slice, cast_slice_mut, pod_collect_to_vec};
@@ -9,6 +9,7 @@ use retune_graph::{Chain, Definition, Diagnostic, Elem, Fault, Firing, Op, Recip
 
 use super::encoding::Encoding;
 use super::feeds::{self, POL};
+use super::radix2::{butterfly, in_round, reversed, sum_and_difference, twiddles};
 use super::tracking::{self, DelayModel};
 use super::{Complex, Variant};
 
@@ -172,17 +173,13 @@ pub(super) struct Coefficients {
 impl Coefficients {
     fn new(op: &Channelize) -> Coefficients {
         let channels = op.channels;
-        let twiddle = |k: usize| {
-            let angle = TAU * k as f64 / channels as f64;
-            [libm::cos(angle) as f32, -libm::sin(angle) as f32]
-        };
         let untangling = |channel: usize| {
             let angle = PI * (channel ^ (channels / 2)) as f64 / channels as f64;
             [-libm::sin(angle) as f32, -libm::cos(angle) as f32]
         };
         Coefficients {
             filter: windowed_sinc(op.samples_per_tap(), op.taps),
-            twiddles: (0..channels / 2).map(twiddle).collect(),
+            twiddles: twiddles(channels),
             untangling: (0..if op.encoding.is_real() { channels } else { 0 }).map(untangling).collect(),
         }
     }
@@ -201,12 +198,6 @@ fn windowed_sinc(samples_per_tap: usize, taps: usize) -> Vec<f32> {
     let filter: Vec<f64> = (0..len).map(unscaled).collect();
     let norm = filter.iter().map(|h| h * h).sum::<f64>().sqrt();
     filter.iter().map(|h| (h / norm) as f32).collect()
-}
-
-/// `index` with its bits in reverse order, among `len` indices, a power of two.
-#[inline]
-pub(super) fn reversed(index: usize, len: usize) -> usize {
-    index.reverse_bits().unbounded_shr(usize::BITS - len.ilog2())
 }
 
 /// One spectrum, `[feed][channel]`, from tokens `[time][feed]`. All feeds take each step together.
@@ -228,11 +219,7 @@ fn transform(op: &Channelize, filter: &[Complex<f32>], tokens: &[u8], spectrum: 
             for (k, (first, second)) in first.iter_mut().zip(second).enumerate() {
                 let twiddle = with.twiddles[k * channels / (2 * half)];
                 for (a, b) in first.iter_mut().zip(second) {
-                    (*a, *b) = match (half, k) {
-                        (1 | 2, 0) => sum_and_difference(*a, *b),
-                        (2, 1) => sum_and_difference(*a, [b[1], -b[0]]),
-                        _ => butterfly(*a, *b, twiddle),
-                    };
+                    (*a, *b) = in_round(half, k, *a, *b, twiddle);
                 }
             }
         }
@@ -253,17 +240,4 @@ fn transform(op: &Channelize, filter: &[Complex<f32>], tokens: &[u8], spectrum: 
 fn untangle(point: Complex<f32>, opposite: Complex<f32>, w: Complex<f32>) -> Complex<f32> {
     let (even, odd) = sum_and_difference(point, [opposite[0], -opposite[1]]);
     butterfly(even, odd, w).0
-}
-
-#[inline(always)]
-fn sum_and_difference(a: Complex<f32>, b: Complex<f32>) -> (Complex<f32>, Complex<f32>) {
-    ([a[0] + b[0], a[1] + b[1]], [a[0] - b[0], a[1] - b[1]])
-}
-
-/// `a + w·b` and `a - w·b`, in six fused operations.
-#[inline(always)]
-fn butterfly(a: Complex<f32>, b: Complex<f32>, w: Complex<f32>) -> (Complex<f32>, Complex<f32>) {
-    let re = (-w[1]).mul_add(b[1], w[0].mul_add(b[0], a[0]));
-    let im = w[1].mul_add(b[0], w[0].mul_add(b[1], a[1]));
-    ([re, im], [2f32.mul_add(a[0], -re), 2f32.mul_add(a[1], -im)])
 }

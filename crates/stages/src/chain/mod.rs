@@ -1,5 +1,5 @@
 //! The telescope chain: unpack, channelize, correct, beamform and detect, baseline and peak, correlate, and the burst
-//! search.
+//! search. `fft` and `ifft` are here too, since they share the filter bank's butterflies.
 //!
 //! Each stage's file holds its plain definition, which `docs/arithmetic.md` puts into words. The `kernels`
 //! module reaches the same bits faster.
@@ -14,10 +14,12 @@ mod defaults;
 mod detect;
 mod encoding;
 mod feeds;
+mod fourier;
 mod frame;
 mod kernels;
 mod numbers;
 mod peak;
+mod radix2;
 mod tracked;
 mod tracking;
 mod unpack;
@@ -30,6 +32,7 @@ pub use channelize::channelize;
 pub use correct::correct;
 pub use correlate::correlate;
 pub use detect::detect;
+pub use fourier::{fft, ifft};
 pub(crate) use frame::frame_for_weights;
 pub use kernels::{KernelCosts, Variant};
 pub use numbers::Numbers;

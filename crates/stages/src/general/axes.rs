@@ -4,7 +4,7 @@ use retune_graph::{Diagnostic, Shape, Site, suggest};
 use smallvec::SmallVec;
 
 /// The place of an axis that `argument` names.
-pub(super) fn find_axis(
+pub(crate) fn find_axis(
     site: &Site<'_>,
     argument: &str,
     name: &str,

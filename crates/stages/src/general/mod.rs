@@ -1,6 +1,6 @@
 //! The stages that any stream program may want. docs/stages.md defines them for users.
 
-mod axes;
+pub(crate) mod axes;
 pub(crate) mod bulk;
 pub(crate) mod combine;
 pub(crate) mod filter;
@@ -11,5 +11,5 @@ pub(crate) mod recursive;
 pub(crate) mod reduce;
 pub(crate) mod reshape;
 mod running;
-mod scalar;
+pub(crate) mod scalar;
 mod trace;

@@ -5,7 +5,7 @@ use std::fmt::Debug;
 use retune_graph::{Elem, Number};
 
 /// What a stage may do with numbers. It has no way to look at one, so it can also be run on symbols.
-pub(super) trait Scalar: Copy {
+pub(crate) trait Scalar: Copy {
     const ZERO: Self;
     const LOWEST: Self;
     const HIGHEST: Self;
@@ -31,7 +31,7 @@ pub(super) trait Scalar: Copy {
 }
 
 /// A type of real numbers.
-pub(super) trait Primitive: Scalar + bytemuck::Pod + Debug + Send + Sync {
+pub(crate) trait Primitive: Scalar + bytemuck::Pod + Debug + Send + Sync {
     /// `None` if no token has this type.
     const ELEM: Option<Elem>;
 

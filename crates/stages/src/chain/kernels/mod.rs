@@ -11,6 +11,7 @@
 mod beamformer;
 mod beams;
 mod burst;
+mod butterflies;
 #[cfg(target_arch = "x86_64")]
 mod by_bytes;
 mod by_halves;
@@ -23,6 +24,7 @@ mod costs;
 mod covariance;
 mod factor;
 mod filter_bank;
+mod fourier;
 mod intake;
 mod method;
 mod multipliers;

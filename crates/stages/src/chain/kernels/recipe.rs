@@ -7,6 +7,7 @@ use retune_graph::{Chain, Elem, Op, Recipe, Shape, Stage};
 use super::beams::Detection;
 use super::correlator::Correlator;
 use super::costs::KernelCosts;
+use super::fourier::Transforms;
 use super::intake::Layout;
 use super::multipliers::Multiplies;
 use super::pipeline::Pipeline;
@@ -19,6 +20,7 @@ use crate::chain::correct::Correct;
 use crate::chain::correlate::Correlate;
 use crate::chain::detect::{Detect, PartialPowers, Products, is_wide};
 use crate::chain::feeds::{pols, spectrum};
+use crate::chain::fourier::Fourier;
 use crate::chain::peak::Peak;
 use crate::chain::unpack::Unpack;
 
@@ -29,6 +31,9 @@ pub fn recipe<S: Multiplies>(simd: S, costs: KernelCosts, chain: &Chain) -> Opti
     if let Some(&op) = downcast::<Correlate>(op) {
         let op = Correlate { channels: read.axes[1].len, ..op };
         return Some(Box::new(Correlator { simd, costs, op }));
+    }
+    if downcast::<Fourier>(op).is_some() {
+        return Some(Box::new(Transforms::new(simd, costs, first.op.clone(), &read)));
     }
     if let Some(pipeline) = pipeline(simd, costs, chain) {
         return Some(Box::new(pipeline));

@@ -4,6 +4,7 @@ mod burst;
 mod case;
 mod correlate;
 mod definitions;
+mod fourier;
 mod hardware;
 mod kernels;
 mod limits;

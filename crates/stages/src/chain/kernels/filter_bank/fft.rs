@@ -10,11 +10,15 @@ use bytemuck::{Zeroable, cast_slice, cast_slice_mut};
 
 use super::{POINTS_TOGETHER, Points};
 use crate::chain::Complex;
-use crate::chain::channelize::{Channelize, reversed};
+use crate::chain::channelize::Channelize;
+use crate::chain::kernels::butterflies::{
+    MOST_ROUNDS, butterfly, by_lane, column, pass_len, pass_twiddles, rounds, rows, run_pass, set_column,
+};
 use crate::chain::kernels::pipeline::SWEEP;
 use crate::chain::kernels::prefetch::{Prefetch, draw_in_later, draw_near};
 use crate::chain::kernels::simd::Simd;
 use crate::chain::kernels::voltages::RUN;
+use crate::chain::radix2::reversed;
 
 /// One vector of the input for each row of a run. A spare one spreads a row's vectors over cache sets.
 pub type Inputs<S> = [Points<S>; RUN + 1];
@@ -27,9 +31,6 @@ const MANY_CHANNELS: usize = 4096;
 pub fn is_by_rows(channels: usize) -> bool {
     channels >= 4 * MANY_CHANNELS
 }
-
-/// In one pass. Their points overflow 16 registers, but that costs less than another pass.
-const MOST_ROUNDS: u32 = 3;
 
 /// Whether a spectrum is too short to be spread over lanes. A vector then has one channel of several spectra.
 pub fn is_few<S: Simd>(channels: usize) -> bool {
@@ -88,12 +89,8 @@ impl<S: Simd> Fft<S> {
             _ => with.twiddles[point % half * (channels / (2 * half))],
         };
         let pass = |len: usize, half: usize| {
-            let entry = |at: usize| {
-                let (offset, entry) = (at / len, (at % len).max(1));
-                let apart = 1 << entry.ilog2();
-                twiddle(offset + (entry - apart) * half, apart * half)
-            };
-            Pass { len, half, twiddles: (0..half * len).map(entry).collect() }
+            let twiddles = pass_twiddles(len, half).map(|(point, half)| twiddle(point, half));
+            Pass { len, half, twiddles: twiddles.collect() }
         };
 
         let last = match vectors {
@@ -101,10 +98,7 @@ impl<S: Simd> Fft<S> {
             32.. => pass(8, vectors / 8),
             _ => pass(2, vectors / 2),
         };
-        let next = |half: usize| {
-            let rounds = (last.half / half).ilog2();
-            pass(1 << rounds.div_ceil(rounds.div_ceil(MOST_ROUNDS).max(1)), half)
-        };
+        let next = |half: usize| pass(pass_len((last.half / half).ilog2()), half);
         let after = |pass: &Pass| Some(pass.half * pass.len).filter(|&half| half < last.half).map(next);
         let first = next(1);
         let middle = std::iter::successors(after(&first), after).collect();
@@ -202,8 +196,8 @@ impl<S: Simd> Fft<S> {
         }
         for pass in &self.middle {
             match pass.len {
-                4 => self.middle_pass::<4>(pass, points),
-                8 => self.middle_pass::<8>(pass, points),
+                4 => run_pass::<S, 4>(self.simd, points, pass.half, &pass.twiddles),
+                8 => run_pass::<S, 8>(self.simd, points, pass.half, &pass.twiddles),
                 _ => unreachable!("rounds are shared evenly among passes"),
             }
         }
@@ -268,23 +262,6 @@ impl<S: Simd> Fft<S> {
         )
     }
 
-    fn middle_pass<const N: usize>(&self, pass: &Pass, points: &mut [Points<S>]) {
-        let (simd, half, twiddles) = (self.simd, pass.half, pass.twiddles.as_chunks().0);
-        simd.enter(
-            #[inline(always)]
-            move || {
-                for block in points.chunks_mut(N * half) {
-                    let mut rows = rows::<_, N>(block, half);
-                    for (offset, twiddles) in twiddles[..half].iter().enumerate() {
-                        let mut x = column(&rows, offset);
-                        rounds::<S, N, false>(simd, &mut x, twiddles);
-                        set_column(&mut rows, offset, &x);
-                    }
-                }
-            },
-        )
-    }
-
     fn last_pass<const N: usize>(&self, points: &mut [Points<S>], prefetch: &mut Prefetch) {
         let (simd, half, twiddles) = (self.simd, self.last.half, self.last.twiddles.as_chunks::<N>().0);
         simd.enter(
@@ -335,79 +312,6 @@ impl<S: Simd> Fft<S> {
     }
 }
 
-#[inline(always)]
-pub fn by_lane<S: Simd>(value: impl Fn(usize) -> Complex<f32>) -> Points<S> {
-    let mut points = Points::<S>::zeroed();
-    let floats: &mut [f32] = cast_slice_mut(&mut points);
-    for lane in 0..S::LANES {
-        [floats[lane], floats[S::LANES + lane]] = value(lane);
-    }
-    points
-}
-
-#[inline(always)]
-pub fn splat<S: Simd>(simd: S, [re, im]: Complex<f32>) -> Points<S> {
-    [simd.splat(re), simd.splat(im)]
-}
-
-#[inline(always)]
-fn rows<T, const N: usize>(mut values: &mut [T], len: usize) -> [&mut [T]; N] {
-    let mut rows: [&mut [T]; N] = std::array::from_fn(|_| Default::default());
-    for row in &mut rows {
-        (*row, values) = values.split_at_mut(len);
-    }
-    rows
-}
-
-#[inline(always)]
-fn column<T: Copy, const N: usize>(rows: &[&mut [T]; N], at: usize) -> [T; N] {
-    let mut column = [rows[0][at]; N];
-    for (value, row) in column.iter_mut().zip(rows) {
-        *value = row[at];
-    }
-    column
-}
-
-#[inline(always)]
-fn set_column<T: Copy, const N: usize>(rows: &mut [&mut [T]; N], at: usize, column: &[T; N]) {
-    for (value, row) in column.iter().zip(rows) {
-        row[at] = *value;
-    }
-}
-
-/// The log₂ N rounds among `x`. The definition's first two only add and subtract, which rounds differently.
-#[inline(always)]
-fn rounds<S: Simd, const N: usize, const FIRST: bool>(
-    simd: S,
-    x: &mut [Points<S>; N],
-    twiddles: &[Complex<f32>; N],
-) {
-    round::<S, N, 1, FIRST>(simd, x, twiddles);
-    round::<S, N, 2, FIRST>(simd, x, twiddles);
-    round::<S, N, 4, FIRST>(simd, x, twiddles);
-}
-
-#[inline(always)]
-fn round<S: Simd, const N: usize, const HALF: usize, const FIRST: bool>(
-    simd: S,
-    x: &mut [Points<S>; N],
-    twiddles: &[Complex<f32>; N],
-) {
-    if HALF >= N {
-        return;
-    }
-    for pair in 0..N / 2 {
-        let k = pair % HALF;
-        let at = 2 * (pair - k) + k;
-        let both @ [[ar, ai], [br, bi]] = [x[at], x[at + HALF]];
-        [x[at], x[at + HALF]] = match (FIRST, HALF, k) {
-            (true, 1 | 2, 0) => [[simd.add(ar, br), simd.add(ai, bi)], [simd.sub(ar, br), simd.sub(ai, bi)]],
-            (true, 2, 1) => [[simd.add(ar, bi), simd.sub(ai, br)], [simd.sub(ar, bi), simd.add(ai, br)]],
-            _ => butterfly(simd, both, splat(simd, twiddles[HALF + k])),
-        };
-    }
-}
-
 /// One of the rounds whose pairs lie in the same vector.
 #[inline(always)]
 fn lane_round<S: Simd, const N: usize, const ROUND: usize>(
@@ -421,13 +325,4 @@ fn lane_round<S: Simd, const N: usize, const ROUND: usize>(
         let ([ar, br], [ai, bi]) = (simd.exchange(bit, [a[0], b[0]]), simd.exchange(bit, [a[1], b[1]]));
         [x[pair], x[pair + N / 2]] = butterfly(simd, [[ar, ai], [br, bi]], twiddles[ROUND * N / 2 + pair]);
     }
-}
-
-/// `a + w·b` and `a - w·b`.
-#[inline(always)]
-fn butterfly<S: Simd>(simd: S, both: [Points<S>; 2], [wr, wi]: Points<S>) -> [Points<S>; 2] {
-    let ([[ar, ai], [br, bi]], two) = (both, simd.splat(2.0));
-    let re = simd.neg_mul_add(wi, bi, simd.mul_add(wr, br, ar));
-    let im = simd.mul_add(wi, br, simd.mul_add(wr, bi, ai));
-    [[re, im], [simd.mul_sub(two, ar, re), simd.mul_sub(two, ai, im)]]
 }

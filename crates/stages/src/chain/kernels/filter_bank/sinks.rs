@@ -5,10 +5,11 @@ use std::ops::Range;
 use bytemuck::{Zeroable, cast, cast_slice, cast_slice_mut};
 use retune_buffer::Buffer;
 
-use super::fft::{by_lane, is_few, run_len, spectra_per_row, splat, vectors};
+use super::fft::{is_few, run_len, spectra_per_row, vectors};
 use super::tracker::product;
 use super::{Filter, GROUP, Points};
 use crate::chain::Complex;
+use crate::chain::kernels::butterflies::{by_lane, splat};
 use crate::chain::kernels::prefetch::draw_in;
 use crate::chain::kernels::product::Column;
 use crate::chain::kernels::scratch::{CACHE_LINE, Scratch};

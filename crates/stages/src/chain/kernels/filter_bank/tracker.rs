@@ -6,9 +6,10 @@ use std::ops::Range;
 use bytemuck::cast_slice;
 
 use super::Points;
-use super::fft::{Fft, by_lane, is_few, splat, vectors};
+use super::fft::{Fft, is_few, vectors};
 use crate::chain::Complex;
 use crate::chain::channelize::Channelize;
+use crate::chain::kernels::butterflies::{by_lane, splat};
 use crate::chain::kernels::scratch::Scratch;
 use crate::chain::kernels::simd::Simd;
 use crate::chain::tracking::{DelayModel, RUN, Rotation};

@@ -183,6 +183,14 @@ impl<const VNNI: bool> Simd for Bits256<VNNI> {
     }
 
     #[inline(always)]
+    fn one_nan(self, x: __m256) -> __m256 {
+        // SAFETY: as above.
+        unsafe {
+            _mm256_blendv_ps(x, self.splat(f32::from_bits(0x7fc0_0000)), _mm256_cmp_ps::<_CMP_UNORD_Q>(x, x))
+        }
+    }
+
+    #[inline(always)]
     fn limit(self, x: __m256) -> __m256 {
         // SAFETY: as above.
         unsafe {

@@ -182,6 +182,18 @@ impl Simd for Avx512 {
     }
 
     #[inline(always)]
+    fn one_nan(self, x: __m512) -> __m512 {
+        // SAFETY: as above.
+        unsafe {
+            _mm512_mask_mov_ps(
+                x,
+                _mm512_cmp_ps_mask::<_CMP_UNORD_Q>(x, x),
+                self.splat(f32::from_bits(0x7fc0_0000)),
+            )
+        }
+    }
+
+    #[inline(always)]
     fn limit(self, x: __m512) -> __m512 {
         // SAFETY: as above.
         unsafe {

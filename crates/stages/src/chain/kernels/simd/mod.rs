@@ -69,6 +69,8 @@ pub trait Simd: Copy + Send + Sync + 'static {
     /// move lanes within segments, and the others move segments. Either way the first vector's come first.
     fn exchange(self, bit: usize, pair: [Self::Floats; 2]) -> [Self::Floats; 2];
     fn reverse(self, x: Self::Floats) -> Self::Floats;
+    /// Turns every NaN into the positive quiet one with no payload.
+    fn one_nan(self, x: Self::Floats) -> Self::Floats;
     /// Clamps to ±127, and turns NaN into zero.
     fn limit(self, x: Self::Floats) -> Self::Floats;
     /// Rounds values that fit words to voltages, as `correct` does, in the order `[segment][vector][lane]`.

@@ -6,6 +6,7 @@ use bytemuck::{Pod, cast};
 use wide::{i16x8, i32x4};
 
 use super::{SEGMENT, Simd};
+use crate::chain::baseline::one_nan;
 
 #[derive(Clone, Copy)]
 pub struct Portable;
@@ -52,6 +53,7 @@ impl Simd for Portable {
         mul_sub(a, b, c) = a.mul_add(b, -c);
         neg_mul_add(a, b, c) = (-a).mul_add(b, c);
         limit(x) = limit(x);
+        one_nan(x) = one_nan(x);
     }
 
     #[inline(always)]
