@@ -14,7 +14,7 @@ use bytes::Bytes;
 use retune_graph::{Batch, Elem, Fault, Kernel, Op, Recipe, Shape, Worker, gather};
 
 use self::columns::Columns;
-use self::strips::{Ends, Value, copy, put_lines, take_lines, turn_corner};
+use self::strips::{Ends, Value, copy, place_rows, put_lines, take_lines, turn_corner};
 use super::butterflies::{ByLane, by_lane};
 use super::costs::KernelCosts;
 use super::filter_bank::Points;
@@ -239,7 +239,7 @@ impl<S: Simd> Built<S> {
         for (from, to) in from.chunks(points * stride).zip(to.chunks_mut(points * stride)) {
             if stride == 1 {
                 self.early_rounds(from, strips, turned);
-                self.late_rounds(turned, to);
+                self.late_rounds(turned, strips, to);
                 if worker.is_abandoned() {
                     return;
                 }
@@ -250,7 +250,7 @@ impl<S: Simd> Built<S> {
                 take_lines(simd, &from[first..], stride, points, staged);
                 for line in staged.chunks_mut(points) {
                     self.early_rounds(line, strips, turned);
-                    self.late_rounds(turned, line);
+                    self.late_rounds(turned, strips, line);
                     if worker.is_abandoned() {
                         return;
                     }
@@ -268,16 +268,18 @@ impl<S: Simd> Built<S> {
             self.ends.load_columns(&line[first..], columns, &self.early.places, strips);
             for (index, strip) in strips.chunks_mut(rows).enumerate() {
                 self.early.begin(simd, strip, &self.early_twiddles);
-                turn_corner(simd, strip, turned, columns, &self.late.places[first + index * S::LANES..]);
+                turn_corner(simd, strip, &mut turned[first + index * S::LANES..], columns);
             }
         }
     }
 
-    fn late_rounds(&self, turned: &mut [Points<S>], line: &mut [Value]) {
+    fn late_rounds(&self, turned: &[Points<S>], strips: &mut [Points<S>], line: &mut [Value]) {
         let (simd, rows, columns) = (self.recipe.simd, self.late.rows, self.early.rows);
         let (width, count) = (Transforms::<S>::width(columns), self.late.twiddle_count());
-        for (first, strips) in (0..).step_by(width).zip(turned.chunks_mut(width * rows)) {
+        let strips = &mut strips[..width * rows];
+        for first in (0..columns / S::LANES).step_by(width) {
             for (index, strip) in (first..).zip(strips.chunks_mut(rows)) {
+                place_rows(simd, &turned[index * rows..], &self.late.places, strip);
                 self.late.finish(simd, strip, &self.late_twiddles[index * count..]);
             }
             self.ends.store_columns(strips, rows, &mut line[first * S::LANES..], columns);

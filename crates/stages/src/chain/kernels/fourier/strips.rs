@@ -114,19 +114,25 @@ impl<S: Simd> Ends<S> {
 
 /// Turns each square of `strip` on its side, and puts it in a strip of its own: the first at the start of `to`, and each
 /// next one `rows` further on.
-pub fn turn_corner<S: Simd>(
-    simd: S,
-    strip: &[Points<S>],
-    to: &mut [Points<S>],
-    rows: usize,
-    places: &[usize],
-) {
+pub fn turn_corner<S: Simd>(simd: S, strip: &[Points<S>], to: &mut [Points<S>], rows: usize) {
     simd.enter(
         #[inline(always)]
         move || {
             for (tile, to) in strip.chunks_exact(S::LANES).zip(to.chunks_mut(rows)) {
-                let places = &places[..S::LANES];
-                transpose(simd, tile, |row, part, x| to[places[row]][part] = x);
+                let to = &mut to[..S::LANES];
+                transpose(simd, tile, |row, part, x| to[row][part] = x);
+            }
+        },
+    )
+}
+
+/// Copies a strip, with its rows in their places.
+pub fn place_rows<S: Simd>(simd: S, from: &[Points<S>], places: &[usize], to: &mut [Points<S>]) {
+    simd.enter(
+        #[inline(always)]
+        move || {
+            for (&points, &place) in from.iter().zip(places) {
+                to[place] = points;
             }
         },
     )
