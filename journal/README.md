@@ -18,6 +18,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [Candidates that survive a restart](candidates.md): what the trigger holds, suppression in place of clusters, and what `boxcar` hides.
 - [The burst search](burst-search.md): dedispersion without state, keeping three stages together, and clustering.
 - [The correlator](correlate.md): its kernel, windows that skip spectra, and calibration.
+- [`fft` and `ifft`](fft.md): the filter bank's butterflies in four-step order, which changes no bit.
 - [Calibration that knows when it does not know](knowing-the-gains.md): one test for each antenna, two skies that look alike, and the delays.
 - [Real hardware's inputs](hardware-inputs.md): declared bands, sources of rectangles, packed samples, and spectra in any order.
 - [Reprocessing](reprocessing.md): many recordings in one command, sorted by their headers, with files that are whole or absent.
