@@ -33,7 +33,7 @@ Nanoseconds for each point with AVX-512, on one core of a busy Xeon, in the `dev
 | change | points | before | after | kept |
 |---|---|--:|--:|---|
 | Reverse bits by a table, and not by arithmetic | 64 | 1.19 | 0.97 | yes |
-| The corner turn scatters rows to their places, which saves a copy (SCATTER) | 2¹⁴ | 1.68 | 1.56 | no |
+| The corner turn scatters rows to their places, which saves a copy (in b42d01d5) | 2¹⁴ | 1.68 | 1.56 | no |
 | | 2²² | 5.92 | 7.45 | |
 | Move 256 bytes of each row at a time, and not 128 | 2¹⁴ | 1.61 | 1.68 | yes |
 | | 2²² | 6.53 | 5.92 | |
