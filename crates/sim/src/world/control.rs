@@ -201,7 +201,11 @@ impl World {
             let epochs = plans.log[plans.log.len() - 1].epoch.0 + 1 - plans.log[0].epoch.0;
             let outlived = epochs - plans.log.len() as u64;
             self.tally.retired_out_of_turn = self.tally.retired_out_of_turn.max(outlived);
-            self.tally.undone += u64::from(last < was_last);
+            if last < was_last {
+                self.tally.undone += 1;
+                // A store that was rolled back can have one switch undone twice.
+                self.tally.switches = self.tally.switches.saturating_sub(1);
+            }
             if last > was_last {
                 self.tally.held_switches += u64::from(plans.log.last().is_some_and(|entry| entry.held));
                 self.tally.most_left_out = self.tally.most_left_out.max(left_out);
