@@ -94,6 +94,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [One part at a time](mirrors.md): unchanged tasks are renamed, an heir mirrors a late owner, and a new owner opens its links first.
 - [A reader that was away](trailing-reader.md): its output is kept on disk, and recalled across switches.
 - [Commit, guard, undo](guard.md): a plan takes over at once, the old one makes any output that is late, and a bad one is undone.
+- [Help counts only if it was needed](needed-help.md): the old plan is the control of a paired trial.
 - [Rehearsals](rehearsal.md), superseded: a plan ran as a shadow before it took over.
 - [One gate for unproven plans](switch-gate.md), superseded: what a rehearsal could not show was judged by the plan's bytes and by probes of the links.
 - [The switch](switch.md): nothing is held back, and the old plan serves until the new one answers.

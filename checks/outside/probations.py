@@ -21,8 +21,8 @@ def propose_in_vain(t: Trial, owners: list[str], force: bool) -> None:
     t.expect([33, 141], stays, f"a plan that is too slow is not kept: {answer.said.strip()}")
     t.expect(
         [141],
-        delay < usual + 6.5,
-        f"it adds 6 s of delay at most; that went from {usual:.2f} to {delay:.2f} s",
+        delay < usual + 5.5,
+        f"it adds 5 s of delay at most; that went from {usual:.2f} to {delay:.2f} s",
     )
 
 

@@ -48,7 +48,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [F50](F50-a-reader-away-from-large-output.md) | A reader that was away from large output does not catch up, or delays the others |  | [test_reader_away_from_large_output.py](../../tests/large/test_reader_away_from_large_output.py) | No fix was tried |
 | [F51](F51-one-slow-source-costs-throughput.md) | One source that cannot keep up can cost a third of the throughput |  | [test_slow_source.py](../../tests/large/test_slow_source.py) | No fix was tried |
 | [F66](F66-slow-blocks-cross-twice.md) | Some blocks that take a second to cross their link are sent twice |  | [test_full_uplink.py](../../tests/ingest/test_full_uplink.py) | No fix was tried |
-| [F53](F53-a-sound-link-is-blamed.md) | A sound plan or a drain is called off |  | [probation.rs](../../crates/sim/tests/main/probation.rs) | The guard does not end it |
 | [F54](F54-heavy-state-on-slowed-nodes.md) | Output is slow for too long when nodes with heavy state slow down |  | [tests.rs](../../crates/sim/examples/drift/tests.rs) | No fix was tried |
 | [F68](F68-a-source-far-ahead.md) | A source that is far ahead of the others blunts the dealer |  | [tests.rs](../../crates/protocol/src/controller/ingest/dealer/tests.rs) | The shares that were learned are kept |
 | [G1](G1-overload-of-a-thousand-nodes.md) | 1,000 node processes on 7 cores did not recover from a partition | e0e97031 | [test_the_cluster_recovers_from_an_overload_before_the_next](../../tests/large/test_thousand_nodes.py) | Three waits now have a bound. Recovery is still slow, and was not traced |
@@ -94,6 +93,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B94](B94-the-only-copy-of-a-run.md) | A controller that was given `--dir` alone had the only copy of its run | with its tests | [test_only_copy.py](../../tests/control/test_only_copy.py) | It needs `--mirror` or `--no-mirror` |
 | [E25](E25-probes-on-very-slow-links.md) | On very slow links, probes held up a frame | with [the guard](../guard.md) | [test_switches_slow_links.py](../../checks/finds/switches/test_switches_slow_links.py) | None: no link is probed for a switch |
 | [E26](E26-no-probes-during-an-upgrade.md) | At cluster version 29, a switch onto slow links that were unused stalled output | none: no cluster runs at that version now | [test_switches_slow_links.py](../../checks/finds/switches/test_switches_slow_links.py) | The upgrade needs a stop |
+| [F53](F53-a-sound-link-is-blamed.md) | A sound plan or a drain was called off | with its tests | [probation.rs](../../crates/sim/tests/main/probation.rs) | A lost race no longer counts by itself |
 | [F56](F56-a-reader-of-zeros-cannot-go-back.md) | An 8-bit reader could not go back to d8f0b98b while its file ended in zeros | none: no reader can go back now | none | The upgrade cannot be undone |
 | [A127](A127-a-receipt-for-an-overtaken-block.md) | The receipt for a block that had been overtaken could settle its overruled part | with its test | [ingress.rs](../../crates/protocol/src/node/storage/ingress.rs) | None |
 | [A128](A128-most-of-the-band-gets-zero.md) | `calibrate` set most of the band to 0 if it barely detected its source | with its test | [test_calibrating_a_faint_source.py](../../tests/python/test_calibrating_a_faint_source.py) | A source in a narrow band is refused |

@@ -20,8 +20,8 @@ pub(super) const SUBJECT: Subject = Subject {
             name: "stop guarding at the new plan's first answer",
             breaks: "NoStall",
             file: "client/consumer/probation.rs",
-            sound: "(has_served_enough && !self.has_failed) || is_over",
-            broken: "(has_served_enough && !self.has_failed) || is_over || now >= since",
+            sound: "&& !self.is_beaten()",
+            broken: "&& !self.is_beaten() || now >= since",
         },
     ],
 };

@@ -111,18 +111,41 @@ fn a_hiccup_during_the_probation_has_no_sound_plan_undone() {
     assert!(tally.switches == 16 && tally.refusals.is_empty(), "{:?}", tally.refusals);
 }
 
+/// The last of these switches is asked for just as messages between nodes begin to take up to 0.7 s, for 12 s.
+fn among_late_messages(seed: u64, switches: u64) -> Scenario {
+    let faults = vec![(When::After(ms(3000 * switches)), Fault::SlowPeerLinks(ms(700), ms(12_000)))];
+    Scenario { seed, faults, is_calm: false, has_short_delays: true, ..in_a_row(1, 70, switches) }
+}
+
 #[test]
-fn messages_that_are_late_for_long_are_not_blamed_on_a_link() {
-    let faults = vec![(When::After(ms(3000)), Fault::SlowPeerLinks(ms(700), ms(12_000)))];
-    let tally = holds(0..16, |seed| Scenario {
-        seed,
-        faults: faults.clone(),
-        is_calm: false,
-        has_short_delays: true,
-        ..in_a_row(1, 70, 1)
-    });
-    assert!(!tally.refusals.iter().any(|it| it.contains("link of")), "{tally:?}");
-    retune_sim::open_bug("F53", || assert!(tally.switches == 16 && tally.called_off == 0, "{tally:?}"));
+fn messages_that_are_late_for_long_have_no_sound_plan_undone() {
+    let tally = holds(0..16, |seed| among_late_messages(seed, 2));
+    assert!(tally.switches >= 32 && tally.undone == 0 && tally.refusals.is_empty(), "{:?}", tally.refusals);
+}
+
+/// `unfused` has more round trips in a row than the first plan, and on such links it carries about half of the load.
+#[test]
+fn they_have_a_plan_with_more_round_trips_undone_only_for_its_pace() {
+    let tally = holds(0..16, |seed| among_late_messages(seed, 1));
+    assert!(tally.refusals.iter().all(|it| it.contains("fell behind")), "{:?}", tally.refusals);
+    assert!(tally.undone > 0 && tally.called_off == tally.undone, "{tally:?}");
+}
+
+/// Every 1.3 s the first source, or else a node, stops for 0.3 to 0.9 s. No plan could have its output in time.
+fn among_pauses(index: u64) -> Scenario {
+    let pause = |count: u64| {
+        let target = if index % 4 < 2 { Target::Source(0) } else { Target::Node(count as usize % 4) };
+        (When::After(ms(1300 * count)), Fault::Pause(target, ms(300 + 200 * ((index + count) % 4))))
+    };
+    let faults = (1..24).map(pause).collect();
+    Scenario { faults, is_calm: false, has_short_delays: true, ..in_a_row(index, 25, 4) }
+}
+
+#[test]
+fn lateness_that_the_old_plan_has_too_has_no_sound_plan_undone() {
+    let tally = holds(0..16, among_pauses);
+    assert!(tally.served_beyond_the_cut > 0, "the old plan never won a race");
+    assert!(tally.switches >= 64 && tally.undone == 0, "{} kept: {:?}", tally.switches, tally.refusals);
 }
 
 /// Four nodes share some state. After 5 s, the part of one is moved to a fifth, which is sixty times too slow.
@@ -141,7 +164,7 @@ fn onto_a_slow_node(index: u64) -> Scenario {
 #[test]
 fn state_comes_back_from_a_plan_that_is_undone_with_no_stall() {
     let tally = holds(0..12, onto_a_slow_node);
-    assert_eq!((tally.switches, tally.undone, tally.called_off), (24, 12, 12), "{:?}", tally.refusals);
+    assert_eq!((tally.switches, tally.undone, tally.called_off), (12, 12, 12), "{:?}", tally.refusals);
 }
 
 #[test]
@@ -199,7 +222,7 @@ fn modelled(layout: &str, link_rate: f64) -> (bool, Duration) {
     });
     cluster.run(ms(3000));
     cluster.switch_to(layout);
-    let figures = cluster.run(ms(12_000));
+    let figures = cluster.run(ms(8000));
     let run = cluster.status().run.expect("it is running");
     println!("{layout}: a gap of {:?}", figures.longest_gap);
     assert!(figures.plans == 1 && run.preparing.or(run.on_probation).is_none(), "there was no verdict");
@@ -211,6 +234,7 @@ fn a_plan_that_the_links_cannot_carry_is_undone_with_no_stall() {
     let gaps = ["fetched", "corner-turn"].map(|layout| {
         let (is_kept, gap) = modelled(layout, 280e6);
         assert!(!is_kept, "{layout} was kept");
+        assert!(gap <= ms(500), "{layout} stalled output for {gap:?}");
         gap
     });
     retune_sim::open_bug("E29", || assert!(gaps.iter().all(|&gap| gap <= ms(300)), "{gaps:?}"));

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
 use retune_graph::{Graph, Name, Part, Region, StreamId};
 
@@ -14,6 +15,7 @@ use super::probation::Probation;
 use super::{Delivery, Tag, unit_end};
 use crate::agent::Agent;
 use crate::agent::pull::Puller;
+use crate::machine::ms;
 use crate::model::route::Origin;
 use crate::model::view::PlanEntry;
 use crate::{Epoch, Time, Urgency};
@@ -21,6 +23,8 @@ use crate::{Epoch, Time, Urgency};
 /// A plan may be on time for a few frames by luck, as when its nodes happen to hold their input. So it must be for two
 /// frames a node, but for no more frames than this.
 const MAX_PROBATION_FRAMES: usize = 16;
+/// A plan has fallen behind once so much more of the stream waits for it than did for the old one.
+const MAX_SLIP: Duration = ms(1000);
 
 #[derive(Default)]
 pub(super) struct Guard {
@@ -33,6 +37,8 @@ pub(super) struct Guard {
     requests: VecDeque<Range<u64>>,
     /// Its answers. They are kept apart, since the same tokens may come from both plans.
     answers: Assembly,
+    /// The first token of the new plan's request that has lost a race, while that stays to be timed.
+    loser: Option<u64>,
 }
 
 fn tokens_in(graph: &Graph, stream: StreamId, positions: u64) -> u64 {
@@ -65,9 +71,34 @@ impl Guard {
         awaited: Name,
         committed: Option<Epoch>,
     ) {
+        let backlog = self.pacing.backlog(awaited.tokens.start);
         if let Some(tokens) = self.due(agent, &awaited, committed) {
             self.ask(agent, puller, self.served_by, Name { tokens, ..awaited });
         }
+        if self.loser.is_some() {
+            let (failed, has_answered) = (self.failed(), !puller.is_waiting(Tag::Loser));
+            self.probation.iter_mut().for_each(|it| it.time_loser(agent.now, has_answered, backlog));
+            if !self.probation.as_ref().is_some_and(Probation::is_beaten) {
+                self.loser = None;
+                puller.cancel(agent, Tag::Loser);
+            }
+            if failed != self.failed() {
+                agent.hurry();
+            }
+        }
+    }
+
+    /// Call when the old plan has answered first, with the start of the request that the new one has for those tokens.
+    pub fn keep_loser(&mut self, puller: &mut Puller<Tag>, first: u64) {
+        if self.loser.is_none() && self.probation.as_ref().is_some_and(Probation::is_beaten) {
+            self.loser = Some(first);
+            puller.promote(Tag::Planned { first }, Tag::Loser, Origin::Output);
+        }
+    }
+
+    /// The part of `confirmed` that the cluster may free, so that no request reaches back into that.
+    pub fn releasable(&self, confirmed: u64) -> u64 {
+        confirmed.min(self.loser.unwrap_or(u64::MAX))
     }
 
     fn due(&mut self, agent: &Agent, awaited: &Name, committed: Option<Epoch>) -> Option<Range<u64>> {
@@ -91,7 +122,8 @@ impl Guard {
             let frames = MAX_PROBATION_FRAMES.min(2 * view.plans.basis.len()) as u64;
             let (tokens, cold_time) =
                 (tokens_in(graph, stream, frames * graph.frame), self.pacing.cold_time(in_flight));
-            self.probation = Some(Probation::new(new.epoch, tokens, cold_time, self.pacing.usual_gap()));
+            let max_backlog = self.pacing.backlog(delivered) + self.pacing.tokens_in(MAX_SLIP).max(tokens);
+            self.probation = Some(Probation::new(new.epoch, tokens, cold_time, max_backlog));
         }
         let cut = graph.written(&graph.front(new.cut, &run.bounds.ends), stream);
         let first = self.requests.back().map_or(0, |tokens| tokens.end).max(cut).max(delivered);
@@ -118,7 +150,6 @@ impl Guard {
                         stream,
                         longest_span(new).saturating_sub(longest_span(old)),
                     ),
-                    patience: self.probation.as_ref().map(Probation::patience).unwrap_or_default(),
                     is_leading: self.probation.as_ref().is_some_and(Probation::is_unaided),
                 };
                 self.pacing.poll(now, next)?
@@ -201,9 +232,9 @@ impl Guard {
         let delivery = self.answers.next(stream, region, first)?;
         let end = first + delivery.count;
         while self.requests.pop_front_if(|tokens| tokens.end <= end).is_some() {}
-        let gap = self.pacing.old_plan_answered(now, end);
-        tracing::debug!(?now, ?gap, first, end, "the old plan has helped");
-        self.probation.iter_mut().for_each(|it| it.helped(now, gap));
+        let overdue = self.pacing.old_plan_answered(now, end);
+        tracing::debug!(?now, ?overdue, first, end, "the old plan has helped");
+        self.probation.iter_mut().for_each(|it| it.helped(now, overdue));
         Some(delivery)
     }
 }

@@ -37,7 +37,7 @@ use self::probation::{Probation, Undoing};
 use self::retirement::Retirement;
 use self::switch::{SwitchRequest, Switching};
 use self::tuning::Deliberation;
-use crate::{Epoch, Time};
+use crate::Time;
 
 /// The switch that is under way, what is remembered of earlier ones, and the tuner.
 #[derive(Default)]
@@ -49,8 +49,8 @@ pub struct Switcher {
     /// The plan that has been committed, until it is kept or undone.
     probation: Option<Probation>,
     undoing: Option<Undoing>,
-    /// The last epoch that was kept, and then put on probation again.
-    resumed: Epoch,
+    /// A plan that has been kept, and has since failed a reader.
+    relapsing: Option<Probation>,
     /// When the last plan was committed, or else when this term began.
     switched: Time,
     unprepared: Option<Unprepared>,
@@ -81,7 +81,7 @@ impl Switcher {
     /// Forgets what belongs to the run that has been stopped. A deliberation stays until its background job returns.
     pub fn end_run(&mut self) {
         (self.switching, self.order, self.probation, self.undoing, self.unprepared) = Default::default();
-        (self.retirement, self.tuner, self.crawlers, self.resumed) = Default::default();
+        (self.retirement, self.tuner, self.crawlers, self.relapsing) = Default::default();
     }
 
     /// Whether a plan is being prepared, is on probation, or is being undone. There is one switch at a time.

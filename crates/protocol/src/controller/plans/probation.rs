@@ -3,6 +3,7 @@
 //! Nothing is predicted: the plan is in charge, and the old one guards it at each reader. It is undone if it keeps
 //! needing that help, or if it falls behind. Readers may lie, so the nodes must bear either out.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use retune_compiler::NodeId;
@@ -22,6 +23,9 @@ use crate::{Epoch, Time};
 
 /// Reports come a few times a second, so a shorter time shows neither a pace nor a rest.
 const STRETCH: Duration = ms(1000);
+/// Force excuses a plan that is short of cores. One that falls far behind while no node uses this part of a core is
+/// short of links, and holds up the input on them too.
+const BUSY_CORE: f64 = 1.0 / 3.0;
 
 /// Who has called for a switch.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -29,7 +33,7 @@ pub enum Motive {
     /// Nodes have come or are leaving, or the program is amended.
     #[default]
     Need,
-    /// The operator or the tuner. `is_forced` if the plan is wanted even though it falls behind.
+    /// The operator or the tuner. `is_forced` if the plan is wanted even though the cores cannot carry it.
     Choice { is_forced: bool },
 }
 
@@ -47,12 +51,19 @@ pub enum Flaw {
          among more nodes, keep slow links out of the plan, or switch with --stop-the-world"
     )]
     NeedsHelp,
+    #[error("the new plan gave work to a node that crawls; `retune why` names it")]
+    Crawls,
     /// It delivered this share of the load.
     #[error(
         "the new plan fell behind, and carried only {:.0}% of the load; switch all the same with --force (`force` in \
          Python and HTTP)", 100.0 * .0
     )]
     FallsBehind(f64),
+    #[error(
+        "the new plan carried only {:.0}% of the load while the cores were idle, so the links cannot carry it; keep slow \
+         links out of the plan", 100.0 * .0
+    )]
+    WaitsForLinks(f64),
 }
 
 pub struct Probation {
@@ -65,13 +76,18 @@ pub struct Probation {
     /// Positions a second that it must deliver, if as many come. `None` if any pace will do.
     least_rate: Option<f64>,
     progress: Progress,
+    /// When it was committed, and how far the input had got then.
+    committed: (Time, Position),
     /// When output first passed the cut, and how far it got then.
     began: Option<(Time, Position)>,
     /// The same for the stretch over which its pace is being measured.
     stretch: (Time, Position),
     /// Whether work has waited on the nodes throughout that stretch. If not, they are not what holds output up.
     is_busy: bool,
-    /// Whether the last whole stretch was quick enough.
+    /// Each node's time on tasks when the plan began.
+    work: BTreeMap<NodeId, Duration>,
+    /// Whether the last whole stretch was quick enough, and whether that shows that the plan is.
+    was_quick: bool,
     keeps_pace: bool,
     /// The nodes' count of the old plan's tasks beyond the cut, and when that first and last rose.
     helps: u64,
@@ -127,6 +143,10 @@ fn is_busy(seen: Observed) -> bool {
     reports(seen).any(|it| it.usage.queue > 0 || it.waiting.is_some())
 }
 
+fn work(seen: Observed) -> BTreeMap<NodeId, Duration> {
+    seen.view().roster.alive().filter_map(|node| Some((node, seen.report(node)?.usage.busy))).collect()
+}
+
 fn helps(seen: Observed) -> u64 {
     reports(seen).map(|report| report.guarding_tasks).fold(0, u64::wrapping_add)
 }
@@ -135,27 +155,41 @@ impl Probation {
     /// Call once the plan of `epoch` has been committed, with the plans as they were `before`.
     pub fn new(seen: Observed, epoch: Epoch, motive: Motive, before: &Plans) -> Probation {
         let (marks, flow) = (&seen.view().marks, seen.flow());
-        let is_slipping = flow.delivery.rate() < MIN_SHARE_OF_LOAD.midpoint(1.0) * flow.ingress.rate();
+        // The rates are too coarse to show a small deficit, unless queues for the cores bear it out.
+        let are_queues_common =
+            2 * reports(seen).filter(|it| it.usage.queue > 0).count() > reports(seen).count();
+        let margin = if are_queues_common { 1.0 } else { MIN_SHARE_OF_LOAD.midpoint(1.0) };
+        let is_slipping = flow.delivery.rate() < margin * flow.ingress.rate();
         let is_at_limit = is_slipping || marks.ingested.0 > marks.live.0 + marks.window / 2;
-        let share = if is_at_limit { MIN_SHARE_OF_PRESENT } else { MIN_SHARE_OF_LOAD };
+        tracing::debug!(
+            delivery = flow.delivery.rate(),
+            ingress = flow.ingress.rate(),
+            is_at_limit,
+            "the old plan's pace"
+        );
+        let is_lenient = is_at_limit || motive == Motive::Choice { is_forced: true };
+        let share = if is_lenient { MIN_SHARE_OF_PRESENT } else { MIN_SHARE_OF_LOAD };
         Probation {
             epoch,
             motive,
             is_short_handed: false,
             before: (before.without.clone(), before.target.clone(), before.basis.clone()),
-            least_rate: (motive != Motive::Choice { is_forced: true }).then(|| share * flow.delivery.rate()),
+            least_rate: Some(share * flow.delivery.rate()),
             progress: Progress::new(seen),
+            committed: (seen.now, marks.ingested),
             began: None,
             stretch: (seen.now, marks.live),
             is_busy: true,
+            work: BTreeMap::new(),
+            was_quick: false,
             keeps_pace: false,
             helps: helps(seen),
             helped: None,
         }
     }
 
-    /// For a plan that an earlier leader has committed, or that was kept while its readers were away. Neither the pace of
-    /// the old plan is known then, nor what was asked for before.
+    /// For a plan that an earlier leader has committed, or that was kept before its readers had passed it. Neither the
+    /// pace of the old plan is known then, nor what was asked for before.
     pub fn resumed(seen: Observed) -> Option<Probation> {
         let (epoch, mut before) = (seen.view().undoable()?, (*seen.view().plans).clone());
         let old = &before.log[before.log.len() - 2].plan;
@@ -176,16 +210,12 @@ impl Probation {
         let Some(plan) = plan.filter(|_| view.undoable() == Some(self.epoch)) else {
             return Some(Verdict::Keep);
         };
-        if std::mem::replace(&mut self.helps, helps(seen)) < self.helps {
-            self.helped.get_or_insert((now, now)).1 = now;
-        }
-        let keeps_being_helped =
-            self.helped.is_some_and(|(first, last)| last + STRETCH >= first + PROBATION_TIMEOUT);
-        if keeps_being_helped && has_failed_a_reader(seen, self.epoch) {
+        if self.keeps_needing_help(seen) {
             return Some(Verdict::Undo(Flaw::NeedsHelp));
         }
         if self.began.is_none() && view.marks.live > plan.cut {
             (self.began, self.stretch) = (Some((now, view.marks.live)), (now, view.marks.live));
+            self.work = work(seen);
         }
         let began = self.began?;
         if let Some(flaw) = self.follow_pace(seen, began, has_moved) {
@@ -199,9 +229,33 @@ impl Probation {
         ((have_passed && self.keeps_pace) || now >= began.0 + 2 * PROBATION_TIMEOUT).then_some(Verdict::Keep)
     }
 
+    /// Call with every tick.
+    pub(super) fn keeps_needing_help(&mut self, seen: Observed) -> bool {
+        if std::mem::replace(&mut self.helps, helps(seen)) < self.helps {
+            self.helped.get_or_insert((seen.now, seen.now)).1 = seen.now;
+        }
+        self.helped.is_some_and(|(first, last)| last + STRETCH >= first + PROBATION_TIMEOUT)
+            && has_failed_a_reader(seen, self.epoch)
+    }
+
+    /// Whether somebody has chosen it, and it has shards on a node that `crawls` and that had none under the old plan.
+    /// Stand-ins would do that work, and it would pass for sound.
+    pub(super) fn moves_work_to(&self, seen: Observed, crawls: impl Fn(NodeId) -> bool) -> bool {
+        let [.., old, new] = seen.view().plans.log.as_slice() else { return false };
+        let has_shards =
+            |entry: &PlanEntry, node| entry.plan.pieces.iter().any(|it| owners(it).contains(&node));
+        let mut crawlers = seen.view().plans.basis.iter().copied().filter(|&node| crawls(node));
+        self.motive != Motive::Need
+            && seen.view().undoable() == Some(self.epoch)
+            && crawlers.any(|node| has_shards(new, node) && !has_shards(old, node))
+    }
+
     /// A plan falls behind if it is too slow both lately and since it `began`, once it has had its time.
     fn follow_pace(&mut self, seen: Observed, began: (Time, Position), has_moved: bool) -> Option<Flaw> {
-        let (now, live, input_rate) = (seen.now, seen.view().marks.live, seen.flow().ingress.rate());
+        let (now, live) = (seen.now, seen.view().marks.live);
+        // Input comes in bursts after a source was late, so only its mean over the whole probation is the load.
+        let ingested = seen.view().marks.ingested.0.saturating_sub(self.committed.1.0);
+        let input_rate = ingested as f64 / (now - self.committed.0).max(STRETCH).as_secs_f64();
         let least = self.least_rate.unwrap_or(0.0).min(MIN_SHARE_OF_LOAD * input_rate);
         let rate = |(since, from): (Time, Position)| {
             live.0.saturating_sub(from.0) as f64 / (now - since).as_secs_f64()
@@ -211,10 +265,36 @@ impl Probation {
             self.keeps_pace |= least == 0.0 || !self.is_busy;
             return None;
         }
-        self.keeps_pace = !self.is_busy || rate(self.stretch) >= least;
+        let is_forced = self.motive == Motive::Choice { is_forced: true };
+        let is_excused = !self.is_busy || (is_forced && self.uses_cores(seen, began.0));
+        let is_quick = is_excused || rate(self.stretch) >= least;
+        // A plan that is far behind has a quick stretch now and then, as answers come that were waiting for one.
+        let was_quick = std::mem::replace(&mut self.was_quick, is_quick);
+        self.keeps_pace = is_excused || (is_quick && (was_quick || rate(began) >= least));
+        tracing::debug!(
+            rate = rate(self.stretch),
+            mean = rate(began),
+            least,
+            input_rate,
+            "the new plan's pace"
+        );
         (self.stretch, self.is_busy) = ((now, live), true);
-        let has_failed = !self.keeps_pace && now >= began.0 + PROBATION_TIMEOUT && rate(began) < least;
-        has_failed.then(|| Flaw::FallsBehind(rate(began) / input_rate))
+        // Output that has kept up with the input was slow only for want of that.
+        let has_backlog = seen.flow().arrivals.age(now, live) > STRETCH;
+        let has_failed =
+            !is_quick && has_backlog && now >= began.0 + PROBATION_TIMEOUT && rate(began) < least;
+        let flaw = if is_forced { Flaw::WaitsForLinks } else { Flaw::FallsBehind };
+        has_failed.then(|| flaw(rate(began) / input_rate))
+    }
+
+    /// Whether any node has used [`BUSY_CORE`] of what it can get of a core, since the plan `began`.
+    fn uses_cores(&self, seen: Observed, began: Time) -> bool {
+        self.work.iter().filter_map(|(&node, &before)| Some((&seen.report(node)?.usage, before))).any(
+            |(usage, before)| {
+                let share = usage.busy.saturating_sub(before).div_duration_f64(seen.now - began);
+                share >= BUSY_CORE * usage.service.speed.unwrap_or(1.0).min(1.0)
+            },
+        )
     }
 
     /// Puts the old plan in charge again. The new one stays as [undone](Plans::undone), since it has the newest state.

@@ -4,6 +4,7 @@
 //! newer plan. With state it would first have to wait for a replay from the snapshot, so the plan stays for as long
 //! as that reader advances. Plans need not go in order: those between a trailing reader's and the newest go first.
 //! Nor is a reader moved while it closes in on the cut, however long that takes: it would lose all that it has asked for.
+//! Nor does a timer take its guard from a reader that advances.
 //! If no reader passes the cut, as all are blocked or away, it goes once nothing has advanced through it for a while.
 
 use std::collections::BTreeMap;
@@ -30,9 +31,9 @@ pub(in crate::controller) struct Usage {
     pub is_overdue: bool,
     /// A number that changes whenever a reader that depends on the plan advances. `None` if no reader does.
     pub progress: Option<u64>,
-    /// The same for those of them that are near the cut.
+    /// The same for those of them that are near the cut, or beyond it and still guarded.
     pub approach: Option<u64>,
-    /// Whether one of those is waiting for output, which may be seconds apart behind a backlog.
+    /// Whether one of those is guarded or is waiting for output. Outputs may be seconds apart.
     pub is_awaited: bool,
     /// How far its quickest state has got. `None` until input has come for the next plan.
     pub state_reached: Option<Position>,
