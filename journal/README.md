@@ -47,6 +47,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 ## Keeping input
 
 - [One content for ever](one-content-for-ever.md): how a restarted source is kept from contradicting what was acknowledged.
+- [A run outlives lost input](lost-input.md): zeros inside and withheld tokens outside, so that no name gets a second value.
 - [Forgotten nodes](forgotten-nodes.md): why forgetting a node does not let a source write without it, and what the waiver risks.
 - [Going on without a whole host](lost-hosts.md): a committed rule demands two hosts, so a restarted source can do without one.
 - [Two hosts](two-hosts.md): why no timer waives that rule, and how room is counted by host.

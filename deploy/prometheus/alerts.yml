@@ -76,6 +76,16 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.output }} has ended: {{ $labels.cause }}"}
 
+      - alert: RetuneInputMissing
+        expr: max without (instance) (retune_missing_stretches) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} stretches of input are on no node in service; see `retune status`"}
+
+      - alert: RetuneInputGivenUp
+        expr: max without (instance) (increase(retune_lost_tokens_total[30m])) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Input that lost both its copies has been given up; `retune status` lists it"}
+
       - alert: RetuneSingleCopies
         expr: max without (instance) (retune_single_copies) > 0
         for: 2m

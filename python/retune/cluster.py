@@ -56,7 +56,7 @@ class Cluster:
         """For `retune -c`."""
         self._client = _native.Client(file)
 
-    # When to use `fixed_tables`, `fill_after` and `keep`: see crates/cli/src/commands/submit.rs.
+    # When to use `fixed_tables`, `fill_after`, `keep` and `give_up_after`: see crates/cli/src/commands/submit.rs.
     def submit(
         self,
         program: Program,
@@ -68,6 +68,7 @@ class Cluster:
         subscriptions: str | Sequence[str] = "default",
         fill_after: float | None = None,
         keep: float = 0,
+        give_up_after: float | None = None,
     ) -> None:
         """Starts a program, and returns when it is running.
 
@@ -80,13 +81,15 @@ class Cluster:
                 One that is written "NAME=OUTPUT" holds only that output.
             fill_after: Zeros stand in for a source that stays away for so many seconds; see `fill`.
             keep: The seconds for which input is kept after its output is done, for `dump`.
+            give_up_after: The run goes on without input that has lost both its copies for so many seconds.
         """
         if fixed_tables and lead is not None:
             raise ValueError("fixed tables have no lead; give one or the other")
         wait = None if lead is None else timedelta(seconds=lead)
         absence = None if fill_after is None else timedelta(seconds=fill_after)
-        names = _listed(subscriptions)
-        self._client.submit(program._check(), fixed_tables, wait, tune, layout, names, absence, timedelta(seconds=keep))
+        patience = None if give_up_after is None else timedelta(seconds=give_up_after)
+        names, kept = _listed(subscriptions), timedelta(seconds=keep)
+        self._client.submit(program._check(), fixed_tables, wait, tune, layout, names, absence, kept, patience)
 
     # When to use `best_effort` and `force`: see crates/cli/src/commands/add.rs.
     def add(
@@ -186,6 +189,10 @@ class Cluster:
             source.send(tokens)
             if close:
                 source.close()
+
+    def give_up(self) -> None:
+        """Goes on without the input that has lost both its copies. `Consumer.withheld` lists the tokens that this costs."""
+        self._client.give_up()
 
     def fill(self, input: str, part: range | None = None, **axes: range) -> None:
         """Records zeros in place of an absent source, until it is opened again and rejoins at the live position.

@@ -5,6 +5,7 @@ from __future__ import annotations
 import logging
 import math
 import time
+import warnings
 from collections import deque
 from collections.abc import Callable
 from datetime import timedelta
@@ -144,6 +145,10 @@ class Consumer:
         """The arrays that have been fetched and not yet given, each with the number of its first token."""
         self.missed: list[range] = []
         """The tokens that a best-effort subscription has skipped so far. You may clear it."""
+        self.withheld: list[range] = []
+        """The tokens so far that have no values because input was lost. They are given as zeros. You may clear it."""
+        self.through_state_from: int | None = None
+        """The first token that came from state which had taken in zeros for lost input. All later ones do too."""
         self.token = token_of(native.token())
         """What it gives."""
 
@@ -176,6 +181,13 @@ class Consumer:
             raise
         missed = [range(self._fetched, first)] if self._fetched < first else []
         ready = [] if data is None else [(first, as_stream(data, self.token))]
+        is_withheld, is_through_state = self._native.touch()
+        withheld = [range(first, end)] if is_withheld else []
+        if is_withheld:
+            warnings.warn("input was lost, so some tokens are zeros; `Consumer.withheld` lists them", stacklevel=3)
+        if is_through_state and self.through_state_from is None:
+            self.through_state_from = first
+        self.withheld += withheld
         self.missed += missed
         self._ready += ready
         self._fetched = end

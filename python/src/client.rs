@@ -54,11 +54,21 @@ impl Client {
         subscriptions: Vec<String>,
         fill_after: Option<Duration>,
         keep: Duration,
+        give_up_after: Option<Duration>,
     ) -> PyResult<()> {
         let (usual, first_plan) = (SubmitOptions::default(), switch_to(layout, vec![]));
         let lead = lead.unwrap_or(usual.lead);
-        let options =
-            SubmitOptions { fixed_tables, lead, tune, first_plan, subscriptions, fill_after, keep, ..usual };
+        let options = SubmitOptions {
+            fixed_tables,
+            lead,
+            tune,
+            first_plan,
+            subscriptions,
+            fill_after,
+            keep,
+            give_up_after,
+            ..usual
+        };
         wait(py, self.0.submit(&program.0, options)).map(drop)
     }
 
@@ -281,6 +291,10 @@ impl Client {
 
     fn undrain(&self, py: Python<'_>, nodes: Vec<String>, hosts: Vec<String>) -> PyResult<()> {
         wait(py, self.0.undrain(NodeSelection { nodes, hosts }))
+    }
+
+    fn give_up(&self, py: Python<'_>) -> PyResult<()> {
+        wait(py, self.0.give_up()).map(drop)
     }
 
     fn tune(&self, py: Python<'_>, on: bool) -> PyResult<()> {

@@ -1,7 +1,7 @@
 //! Reading an output.
 
 use pyo3::prelude::*;
-use retune_client::Delivery;
+use retune_client::{Delivery, Touch};
 
 use crate::arrays::{Owned, Token, token};
 use crate::waiting::wait;
@@ -40,6 +40,12 @@ impl Consumer {
         let end = self.consumer.position();
         let last = self.last.as_ref();
         Ok((last.map_or(end, |last| last.first), end, last.map(|last| Owned::copy_of(&last.bytes))))
+    }
+
+    /// Whether lost input has withheld the last tokens that were given out, and whether they come from touched state.
+    fn touch(&self) -> (bool, bool) {
+        let touch = self.last.as_ref().and_then(|last| last.touch);
+        (touch == Some(Touch::Withheld), touch == Some(Touch::ThroughState))
     }
 
     fn is_at_end(&self) -> bool {

@@ -11,6 +11,8 @@ tests:
       - {series: 'retune_ingest_bytes_per_second{job="retune", instance="a"}', values: 9x20}
       - {series: 'retune_source_connected{job="retune", instance="a", range="0..8"}', values: 1x20}
       - {series: 'retune_single_copies{job="retune", instance="a"}', values: 0x18 7 0}
+      - {series: 'retune_missing_stretches{job="retune", instance="a"}', values: 0x20}
+      - {series: 'retune_lost_tokens_total{job="retune", instance="a"}', values: 4096x20}
       - {series: 'retune_node_state{job="retune", instance="a", node="n", state="down"}', values: _ _ _ 1 stale}
       - {series: 'retune_epoch{job="retune", instance="a"}', values: 1x18 2 3}
       - {series: 'retune_gateway_counts_total{job="retune", instance="a", gateway="g", count="late"}', values: 0+9x20}
@@ -39,6 +41,8 @@ tests:
       - {series: 'retune_source_connected{job="retune", instance="a", range="0..8"}', values: 0x120}
       - {series: 'retune_subscription_delay_seconds{job="retune", instance="a", subscription="s"}', values: 3x120}
       - {series: 'retune_single_copies{job="retune", instance="a"}', values: 7x120}
+      - {series: 'retune_missing_stretches{job="retune", instance="a"}', values: 2x120}
+      - {series: 'retune_lost_tokens_total{job="retune", instance="a"}', values: 0x60 4096x59}
       - {series: 'retune_node_state{job="retune", instance="a", node="n", state="down"}', values: 1x120}
       - {series: 'retune_node_state{job="retune", instance="b", node="n", state="silent"}', values: 1x120}
       - {series: 'retune_node_slow{job="retune", instance="a", node="m", blame="disk"}', values: 1x120}
@@ -73,6 +77,8 @@ tests:
           - {labels: '{alertname="RetuneSamplesUnsaved"}', value: 1}
           - {labels: '{alertname="RetuneOutputLate"}', value: 1}
           - {labels: '{alertname="RetuneGuestEnded"}', value: 1}
+          - {labels: '{alertname="RetuneInputMissing"}', value: 1}
+          - {labels: '{alertname="RetuneInputGivenUp"}', value: 1}
           - {labels: '{alertname="RetuneSingleCopies"}', value: 1}
           - {labels: '{alertname="RetuneNodeDown"}', value: 1}
           - {labels: '{alertname="RetuneNodeSlow"}', value: 1}

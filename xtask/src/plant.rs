@@ -4,6 +4,7 @@ mod blocks;
 mod builds;
 mod gateway;
 mod guests;
+mod losses;
 mod moves;
 mod trailing;
 mod turns;
@@ -26,13 +27,14 @@ struct Subject {
     bugs: &'static [Bug],
 }
 
-const SUBJECTS: [Subject; 26] = [
+const SUBJECTS: [Subject; 27] = [
     gateway::SUBJECT,
     builds::SUBJECT,
     guests::SLOW,
     guests::RELIED_ON,
     guests::REPLACED,
     guests::FORGOTTEN,
+    losses::SUBJECT,
     trailing::SUBJECT,
     moves::MIRRORS,
     upgrades::VERSIONS,

@@ -8,7 +8,7 @@ use retune_compiler::Compiled;
 use retune_graph::{Graph, Position};
 use retune_net::{ClusterFile, Security};
 use retune_protocol::request::{NodeSelection, Reply, Request, Switch};
-use retune_protocol::status::{Decision, Status};
+use retune_protocol::status::{Decision, LossStatus, Status};
 use retune_protocol::view::{ClusterVersion, OtherVersion, RunId, Versions, View};
 use retune_protocol::{Epoch, Failure, Operator, REQUEST_LEASE, StateMachine, ViewRefusal};
 use retune_shell::build;
@@ -200,6 +200,15 @@ impl Client {
     /// acknowledged input, unless `accept_loss` gives that input up.
     pub async fn forget(&self, node: &str, accept_loss: bool) -> Result<()> {
         self.order(Request::Forget { node: node.into(), accept_loss }).await
+    }
+
+    /// Goes on without the input that no node in service has, and has sources wait no longer for the nodes that are
+    /// down. Returns what was given up.
+    pub async fn give_up(&self) -> Result<Vec<LossStatus>> {
+        let losses = |status: Status| status.run.map(|run| run.losses).unwrap_or_default();
+        let last = losses(self.status().await?).last().map(|loss| loss.number);
+        self.order(Request::GiveUp).await?;
+        Ok(losses(self.status().await?).into_iter().filter(|loss| Some(loss.number) > last).collect())
     }
 
     /// Commits this release's newest cluster version, and returns it. This is refused unless every process is known

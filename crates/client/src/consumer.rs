@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use retune_graph::{Shape, Slice};
 use retune_protocol::request::Request;
-use retune_protocol::status::Filled;
+use retune_protocol::status::{Filled, LossStatus};
 use retune_protocol::view::RunId;
-use retune_protocol::{Consumer as StateMachine, Delivery, Failure};
+use retune_protocol::{Consumer as StateMachine, Delivery, Failure, ViewVersion};
 use retune_shell::build;
 
 use crate::driver::Driver;
@@ -115,6 +115,16 @@ impl Consumer {
         self.driver.look(|consumer| {
             let resolved = consumer.resolved();
             (resolved.view.run_id() == Some(self.run)).then(|| resolved.filled())
+        })
+    }
+
+    /// The input that has been given up, unless nothing has changed since `known`, which this brings up to date.
+    /// It has every loss that has touched the tokens so far.
+    pub(crate) fn losses_since(&self, known: &mut ViewVersion) -> Option<Vec<LossStatus>> {
+        self.driver.look(|consumer| {
+            let resolved = consumer.resolved();
+            let is_news = std::mem::replace(known, resolved.view.losses.changed) != *known;
+            (is_news && resolved.view.run_id() == Some(self.run)).then(|| resolved.losses())
         })
     }
 

@@ -62,11 +62,13 @@ pub use history::SavedHistory;
 pub use packers::MIN_WINDOW;
 pub use receipts::Receipts;
 pub use record::check_notes;
-pub use recording::{Format, OutputFiles, OutputWriter, Recording, RecordingEvent, SpeadOptions, Transport};
+pub use recording::{
+    Format, OutputFiles, OutputWriter, RecordedLosses, Recording, RecordingEvent, SpeadOptions, Transport,
+};
 pub use retriever::{Retrieval, Retriever};
 pub use retune_net::ClusterFile;
 pub use retune_protocol::request::{NodeSelection, Switch, Target};
-pub use retune_protocol::{Delivery, Failure, Packing, status, view};
+pub use retune_protocol::{Delivery, Failure, Packing, Touch, status, view};
 pub use samples::Samples;
 pub use source::{Source, SourceOptions};
 pub use stated::Statements;

@@ -10,6 +10,7 @@ use retune_graph::{Graph, Name, Position, Rectangle, Region};
 use retune_protocol::block::Hash;
 use retune_protocol::frames::{frame_of, frame_tokens};
 use retune_protocol::request::{Reply, Request};
+use retune_protocol::status::{LostInput, Missing};
 use retune_protocol::{Content, Retriever as StateMachine};
 use retune_shell::build;
 
@@ -36,8 +37,8 @@ pub struct Retrieval<'a> {
     input: usize,
     region: Region,
     unasked: Range<u64>,
-    /// Tickets, with the bytes that each stands for and the token at which those end.
-    asked: VecDeque<(u64, usize, u64)>,
+    /// Tickets, with what each stands for.
+    asked: VecDeque<(u64, Name)>,
 }
 
 impl Client {
@@ -101,22 +102,22 @@ impl Retrieval<'_> {
         let Retriever { client, driver, graph, is_impatient } = self.retriever;
         while !self.unasked.is_empty()
             && self.asked.len() < AHEAD_FRAMES
-            && self.asked.iter().map(|&(_, bytes, _)| bytes).sum::<usize>() < AHEAD_BYTES
+            && self.asked.iter().map(|(_, name)| graph.bytes(name)).sum::<usize>() < AHEAD_BYTES
         {
             let frame = frame_tokens(graph, self.input, frame_of(graph, self.input, self.unasked.start));
             let tokens = self.unasked.start..frame.end.min(self.unasked.end);
             self.unasked.start = tokens.end;
             let name = Name { stream: graph.inputs[self.input].stream, tokens, region: self.region.clone() };
-            let bytes = graph.bytes(&name);
-            self.asked.push_back((driver.act(|machine| machine.request(name)), bytes, self.unasked.start));
+            self.asked.push_back((driver.act(|machine| machine.request(name.clone())), name));
         }
-        let Some(&(ticket, _, end)) = self.asked.front() else { return Ok(None) };
-        let last = graph.position_of(graph.inputs[self.input].stream, end - 1);
+        let Some((ticket, wanted)) = self.asked.front() else { return Ok(None) };
+        let (ticket, end) = (*ticket, wanted.tokens.end);
+        let last = graph.position_of(wanted.stream, end - 1);
         let take = || async move {
             tokio::select! {
                 biased;
                 taken = driver.until(move |machine| Ok(machine.take(ticket)?)) => taken,
-                error = out_of_reach(client, last), if *is_impatient => Err(error),
+                error = out_of_reach(client, last, graph, wanted), if *is_impatient => Err(error),
             }
         };
         let mut taken = take().await;
@@ -133,20 +134,32 @@ impl Retrieval<'_> {
     }
 }
 
-/// Returns once the client's patience has run out with the nodes that may hold `position` down, or with no controller.
+/// Returns once the leader has found that some of `wanted` is on no node, or the client's patience has run out with the nodes that may hold `position` down, or with no controller.
 /// Input that is yet to come is waited for, unless no node is left to take it.
-async fn out_of_reach(client: &Client, position: Position) -> Error {
+async fn out_of_reach(client: &Client, position: Position, graph: &Graph, wanted: &Name) -> Error {
     let mut hopeful_at = Instant::now();
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
         let is_stored = position < client.view().marks.ingested;
-        let nodes = match client.latest_status().await {
-            Ok(status) => status.nodes,
+        let (nodes, missing) = match client.latest_status().await {
+            Ok(status) => (status.nodes, status.run.and_then(|run| run.missing)),
             Err(error @ Error::Unreachable { .. }) if is_stored => return error,
-            Err(_) => vec![],
+            Err(_) => (vec![], None),
         };
         let lost = nodes.iter().filter(|it| matches!(&*it.state, "down" | "silent"));
         let lost = Vec::from_iter(lost.map(|it| &*it.name));
+        let is_wanted =
+            |it: &LostInput| it.names(graph).into_iter().flatten().any(|it| it.overlap(wanted).is_some());
+        if let Some(Missing { nodes, input, .. }) = missing
+            && let Some(input) = input.into_iter().find(is_wanted)
+        {
+            return Error::Rejected(format!(
+                "sample {} is out of reach: no node in service has {input}, which was lost with {}; try again if one \
+                 comes back with its disk",
+                position.0,
+                nodes.join(", ")
+            ));
+        }
         if lost.len() < if is_stored { nodes.len().clamp(1, 2) } else { nodes.len().max(1) } {
             hopeful_at = Instant::now();
         } else if hopeful_at.elapsed() > client.patience {

@@ -36,6 +36,8 @@ pub struct SubmitOptions {
     pub keep: Duration,
     /// Zeros stand in for any source that stays away for this long, whatever the program says.
     pub fill_after: Option<Duration>,
+    /// How long input that has lost both its copies is waited for. If not given, until [`Client::give_up`].
+    pub give_up_after: Option<Duration>,
 }
 
 impl Default for SubmitOptions {
@@ -50,6 +52,7 @@ impl Default for SubmitOptions {
             subscriptions: vec![DEFAULT_SUBSCRIPTION.into()],
             keep: Duration::ZERO,
             fill_after: None,
+            give_up_after: None,
         }
     }
 }
@@ -67,6 +70,7 @@ impl Client {
             subscriptions,
             keep,
             fill_after,
+            give_up_after,
         } = options;
         let program = loaded.program.clone();
         if program.includes.values().chain([&program.text]).map(String::len).sum::<usize>()
@@ -84,7 +88,7 @@ impl Client {
         let stated = program.fill_timeouts().map_err(Box::new)?;
         let fill_after = stated.into_iter().map(|stated| fill_after.or(stated)).collect();
         let run = Run { id, program, lead, hedging, keep, dealing, fill_after };
-        let submission = Submission { run, tables, subscriptions, first_plan, tune };
+        let submission = Submission { run, tables, subscriptions, first_plan, tune, give_up_after };
         let stay_in_touch = async {
             loop {
                 // Whatever is wrong, the submission meets it too.

@@ -43,6 +43,8 @@ pub enum Failure {
          go on from token {end}"
     )]
     Released { end: u64 },
+    #[error("tokens {first}..{end} of this input were lost with both their copies, and have been given up")]
+    Lost { first: u64, end: u64 },
     #[error("another source ended this input after {end} tokens, and no more of it is taken")]
     Ended { end: u64 },
     #[error(

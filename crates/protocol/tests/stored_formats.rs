@@ -145,6 +145,13 @@ fn view() -> View {
             "jury": {"seats": [[310, true]], "chair": 311}, "note": "n", "last_mark": 312, "acknowledged": 313,
             "end": 314, "is_absent": true, "fills": [range(315, 316)],
         }])),
+        losses: section(json!({
+            "give_up_after": seconds(301), "suspects": ["n"],
+            "given_up": [{
+                "version": 302, "nodes": ["m"], "blocks": [[303, range(304, 305)]], "floor": 306, "restart": 307,
+                "exposed_until": 308, "is_summary": true,
+            }],
+        })),
         tables: section(json!([{
             "update": 301, "table": 302, "hash": vec![200; 32], "chunk_hashes": [vec![201; 32]], "bytes": 303,
             "origin": "o", "from": 304, "expired": true,

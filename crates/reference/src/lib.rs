@@ -4,11 +4,13 @@
 //! slices or kernels, and finds what can fire simply by counting tokens.
 
 mod aligned;
+mod losses;
 mod queue;
 
 use std::ops::Range;
 
 use aligned::Aligned;
+pub use losses::{Loss, LossyInterpreter};
 use queue::Queue;
 use retune_graph::{
     Fault, Firing, Front, Graph, Part, Position, StageId, StreamId, TableVersion, Tokens, Writer,
@@ -103,6 +105,11 @@ impl<'a> Interpreter<'a> {
             let mut bytes = vec![0; graph.bytes(&name)];
             retune_graph::gather(carry, &name, &mut bytes);
             this.queues[name.stream.0].push(&bytes);
+        }
+        for state in
+            graph.stages.iter().filter(|it| !it.life.has_begun(front.position())).filter_map(|it| it.state)
+        {
+            this.queues[state.0].push(&vec![0; graph[state].shape.bytes()]);
         }
         this.taken = graph.outputs.iter().map(|output| graph.written(front, output.stream)).collect();
         this

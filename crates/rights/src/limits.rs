@@ -169,6 +169,8 @@ pub const MAX_PLANS_BYTES: usize = 5 * MAX_PLAN_BYTES + 20 * KIB;
 pub const MAX_PLACEMENTS_BYTES: usize = 70 * KIB;
 /// About 1,200 sources that feed files, or 2,500 that leave no note.
 pub const MAX_SOURCES_BYTES: usize = 224 * KIB;
+/// Of those bytes, what the record of lost input may take: about 4,000 stretches. Old ones make way for new ones.
+pub const MAX_LOSSES_BYTES: usize = 64 * KIB;
 /// The hosts of about 1,000 sources. Any further sources work without a home.
 pub const MAX_SOURCE_HOSTS_BYTES: usize = 10 * KIB;
 /// The stretches of zeros that the view remembers, of all sources. Those whose input is freed make way for new ones.

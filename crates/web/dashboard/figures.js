@@ -24,6 +24,7 @@ function chart(history, key, top) {
 
 // Nobody counts the blocks of a node that has only just gone, or those whose two holders have both gone.
 function copies({ single_copies, stale_nodes, nodes, run }) {
+  if (run?.missing) return { tone: "bad", value: "input lost", note: `with ${run.missing.nodes.join(", ")}` };
   if (single_copies) return { tone: "warn", value: counted(single_copies, "block"), note: "on only one node" };
   const doubted = run ? nodes.filter(node => node.in_doubt || node.state === "silent").length : 0;
   if (doubted) return { tone: "warn", value: "in doubt", note: `checking what ${counted(doubted, "node")} held` };

@@ -38,6 +38,17 @@ function absences({ nodes, store_members, run }) {
   return [...line(filled, "filled with zeros", "source"), ...line(nodes, "down", "node"), ...line(nodes, "silent", "node"), ...line(store_members, "down", store_members[0]?.name.startsWith("/") ? "control store folder" : "etcd member")];
 }
 
+// Input that output is waiting for has its own line. Of what has been given up, the latest is enough.
+function losses(run) {
+  const describe = ({ nodes, input }) => {
+    const stretch = it => `${sourceName(it)} in tokens ${it.tokens[0][0]}..${it.tokens.at(-1)[1]}`;
+    const listed = input.slice(0, MAX_NAMED).map(stretch).join(", ") + (input.length > MAX_NAMED ? ", …" : "");
+    return `lost with ${nodes.join(", ")}: ${listed || "the saved state"}`;
+  };
+  const kept = run?.missing && !run.missing.holds_up_output ? [`Input that was kept for dumps was ${describe(run.missing)}`] : [];
+  return [...kept, ...(run?.losses ?? []).slice(-1).map(it => `The run has given up what was ${describe(it)}`)];
+}
+
 function showHeader(status, mayControl, shortfall) {
   const { run, state, waiting_for } = status;
   showState(STATE_TONES[state] ?? "", state);
@@ -51,7 +62,7 @@ function showHeader(status, mayControl, shortfall) {
   $("#tune").textContent = run?.tuning ? "Pause tuner" : "Release tuner";
   $("#tune").onclick = () => order($("#tune"), run.tuning ? "tune/pause" : "tune/release");
   $("#switch").onclick = () => order($("#switch"), "switch", "Move to the best plan that differs from this one?");
-  const troubles = [...waiting_for.map(what => `Waiting for ${what}`), ...absences(status), ...gatewayTroubles(run)];
+  const troubles = [...waiting_for.map(what => `Waiting for ${what}`), ...absences(status), ...losses(run), ...gatewayTroubles(run)];
   // A file may be fed at any rate, but digitisers send by the clock.
   if (shortfall && run.gateways.length) troubles.push(shortfall);
   if (troubles.length) showWaiting(state === "halted" ? "bad" : "warn", troubles);

@@ -35,6 +35,21 @@ const OF_RUN: &[Figure<RunStatus>] = &[
     ("store_used_ratio", "Of the room for input. At 1, ingress is held.", RunStatus::store_used),
     ("suppliers", "Processes that send the slices which they are given.", |it| it.suppliers.len() as f64),
     ("moved_slices_total", "Moves between suppliers under this leader.", |it| it.moved_slices as f64),
+    (
+        "missing_stretches",
+        "Stretches of acknowledged input, and snapshots, that no node in service has.",
+        |it| {
+            it.missing.as_ref().map_or(0, |it| {
+                it.input.iter().map(|it| it.tokens.len()).sum::<usize>() + it.snapshot.iter().len()
+            }) as f64
+        },
+    ),
+    ("waiting_for_lost_input", "Whether output needs any of that.", |it| {
+        it.missing.as_ref().is_some_and(|it| it.holds_up_output).into()
+    }),
+    ("lost_tokens_total", "Tokens of single sources that have been given up.", |it| {
+        it.losses.iter().flat_map(|loss| &loss.input).map(|it| it.token_count() as f64).sum()
+    }),
     ("tuning", "Whether the tuner is on.", |it| it.tuning.into()),
     ("switching", "Whether a plan is being prepared, or two overlap.", |it| {
         (it.preparing.or(it.undone).is_some() || it.plans.len() > 1).into()

@@ -46,6 +46,7 @@ struct Submission {
     fixed_tables: Option<bool>,
     lead: Option<f64>,
     keep: Option<f64>,
+    give_up_after: Option<f64>,
     tune: Option<bool>,
     hedging: Option<bool>,
     dealing: Option<Dealing>,
@@ -282,6 +283,10 @@ pub async fn forget(Order(client): Order, Path(node): Path<String>, _: NoQuery, 
     done(client.forget(&node, accept_loss).await)
 }
 
+pub async fn give_up(Order(client): Order, _: NoQuery) -> Answer {
+    done(client.give_up().await.map(drop))
+}
+
 pub async fn unsubscribe(Order(client): Order, Path(name): Path<String>, _: NoArguments) -> Answer {
     done(client.unsubscribe(&name).await)
 }
@@ -370,6 +375,7 @@ impl Submission {
             first_plan: self.first_plan.switch(&loaded.graph)?,
             subscriptions: self.subscriptions.unwrap_or(usual.subscriptions),
             fill_after: None,
+            give_up_after: self.give_up_after.map(|it| seconds(Some(it), Duration::ZERO)).transpose()?,
         };
         Ok((loaded, options))
     }

@@ -92,6 +92,7 @@ pub fn all(cluster: ClusterFile, watchers: Handle) -> Router {
         .route("/api/hosts/{name}/drain", post(orders::drain_host))
         .route("/api/hosts/{name}/undrain", post(orders::undrain_host))
         .route("/api/nodes/{name}/forget", post(orders::forget))
+        .route("/api/give-up", post(orders::give_up))
         .route("/api/subscriptions/{name}", delete(orders::unsubscribe))
         .fallback(async || Problem::new(StatusCode::NOT_FOUND, "there is no such path"))
         .layer(middleware::map_response(problem::put_in_words))

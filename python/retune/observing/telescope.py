@@ -53,7 +53,9 @@ class Telescope:
 
         program = Section(file.get("program"), f"{path}, [program]")
         options: dict[str, Any] = {
-            key: program.number(key) for key in ("lead", "keep", "fill_after") if key in program.values
+            key: program.number(key)
+            for key in ("lead", "keep", "fill_after", "give_up_after")
+            if key in program.values
         }
         parameters = {key: it for key, it in program.values.items() if key not in (*options, "file")}
         if derived := [key for key in _DERIVED if key in parameters]:

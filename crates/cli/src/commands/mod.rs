@@ -13,6 +13,7 @@ mod feed;
 mod fill;
 mod forget;
 mod gateway;
+mod give_up;
 mod init;
 mod node;
 mod observe;
@@ -121,6 +122,8 @@ enum Command {
     Drain(drain::Drain),
     /// Drop a node that is gone for good from the status
     Forget(forget::Forget),
+    /// Go on without the input that has lost both its copies
+    GiveUp(give_up::GiveUp),
     /// Show which release each process runs, or finish an upgrade
     Upgrade(upgrade::Upgrade),
     /// Bring back a member of etcd whose disk is old or empty, as a learner first
@@ -175,6 +178,7 @@ impl Cli {
             Command::Tables(command) => command.run(&self.cluster),
             Command::Drain(command) => command.run(&self.cluster),
             Command::Forget(command) => command.run(&self.cluster),
+            Command::GiveUp(command) => command.run(&self.cluster),
             Command::Upgrade(command) => command.run(&self.cluster),
             Command::Rejoin(command) => command.run(),
             Command::Unsubscribe(command) => command.run(&self.cluster),

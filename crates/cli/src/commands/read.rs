@@ -2,11 +2,13 @@
 
 use std::io::Write;
 use std::net::ToSocketAddrs;
+use std::ops::Range;
 use std::path::PathBuf;
 
 use miette::{IntoDiagnostic, Report, Result, miette};
 use retune_client::{
-    ConsumerOptions, DEFAULT_SUBSCRIPTION, Error, Format, Recording, RecordingEvent, SpeadOptions, Transport,
+    ConsumerOptions, DEFAULT_SUBSCRIPTION, Error, Format, Recording, RecordingEvent, SpeadOptions, Touch,
+    Transport,
 };
 use retune_formats::beam_files::Kind;
 use retune_formats::spead::{DEFAULT_PACKET_BYTES, MIN_PACKET_BYTES};
@@ -129,8 +131,8 @@ impl Read {
                     RecordingEvent::Filled(filled) if bar.is_hidden() => note!("note: {filled}"),
                     RecordingEvent::Filled(filled) => bar.println(format!("note: {filled}")),
                     // This line is no log. It is part of the output, which without it would have a silent gap.
-                    RecordingEvent::Missed(tokens) => {
-                        let line = format!("missed tokens {tokens:?} of `{}`\n", self.output);
+                    RecordingEvent::Missed(ref tokens) | RecordingEvent::Touched(ref tokens, _) => {
+                        let line = gap_line(&event, tokens, &self.output);
                         let written = bar.suspend(|| {
                             // The bar is cleared through the queue, which this line must not overtake.
                             log::flush();
@@ -143,6 +145,19 @@ impl Read {
             };
             explaining(&client, &bar, recording.run(report)).await.into_diagnostic()
         })
+    }
+}
+
+fn gap_line(event: &RecordingEvent, tokens: &Range<u64>, output: &str) -> String {
+    match event {
+        RecordingEvent::Touched(_, Touch::Withheld) => {
+            format!("withheld tokens {tokens:?} of `{output}`: input was lost, so they have no values\n")
+        }
+        RecordingEvent::Touched(_, Touch::ThroughState) => format!(
+            "tokens {}.. of `{output}` come from state that has taken in zeros for lost input\n",
+            tokens.start
+        ),
+        _ => format!("missed tokens {tokens:?} of `{output}`\n"),
     }
 }
 

@@ -113,6 +113,11 @@ fn summary(run: &RunStatus) -> Vec<String> {
         (older > 0).then(|| format!("{older} earlier stretches are filled with zeros; --json lists them")),
     );
     lines.extend(closed[older..].iter().chain(&open).map(ToString::to_string));
+    let older = run.losses.len().saturating_sub(MAX_LISTED_FILLS);
+    lines.extend((older > 0).then(|| format!("input was lost {older} times before; --json lists that")));
+    lines.extend(run.losses[older..].iter().map(ToString::to_string));
+    // What holds up output is among the things that are waited for.
+    lines.extend(run.missing.iter().filter(|it| !it.holds_up_output).map(ToString::to_string));
     lines.extend(run.gateways.iter().flat_map(gateway_trouble));
     lines.extend(run.fault.iter().map(|fault| format!("halted: {fault}")));
     lines

@@ -44,6 +44,12 @@ pub struct Submit {
     // journal/absent-sources.md.
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     fill_after: Option<Duration>,
+    /// Give up input that has lost both its copies after this long [default: wait for `retune give-up`]
+    // Output goes on after two nodes are lost together, with no person. Off because the input is then gone for ever,
+    // even if a node comes back with it. Turn it on for live sources, with a time that outlasts a reboot if the disks
+    // hold that much. See journal/lost-input.md.
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    give_up_after: Option<Duration>,
     /// Start with the tuner paused
     // Keeps the first plan, which makes runs comparable. No gain in speed was measured. Off because, under
     // changing conditions, the tuner delivered 1.3 to 3.6 times what the best frozen plan did in the worst
@@ -79,6 +85,7 @@ impl Submit {
             subscriptions: self.subscriptions,
             keep: self.keep,
             fill_after: self.fill_after,
+            give_up_after: self.give_up_after,
         };
         cluster.with_client(async |client| match waiting(&client, client.submit(&loaded, options)).await {
             Err(retune_client::Error::Program(diagnostic)) => bail!(*diagnostic),

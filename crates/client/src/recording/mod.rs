@@ -2,6 +2,7 @@
 
 mod datagrams;
 mod direct;
+mod losses;
 mod provenance;
 mod sink;
 mod spead;
@@ -14,12 +15,13 @@ use std::time::Duration;
 use retune_formats::overwrite::Lock;
 use retune_formats::spead::Packetizer;
 use retune_formats::{Labels, Observation, Source, has_extension};
-use retune_protocol::Delivery;
 use retune_protocol::status::Filled;
+use retune_protocol::{Delivery, Touch, ViewVersion};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout_at};
 
 pub use self::direct::{OutputFiles, OutputWriter};
+pub use self::losses::RecordedLosses;
 use self::provenance::{Fingerprint, Provenance};
 use self::sink::{Sink, Target};
 use self::spead::Sender;
@@ -55,6 +57,8 @@ pub enum RecordingEvent {
     Missed(Range<u64>),
     /// Zeros have begun to stand in for a source, or that source has returned.
     Filled(Filled),
+    /// Lost input touches these tokens. Of those that it touches through state, only the first are reported.
+    Touched(Range<u64>, Touch),
 }
 
 pub struct Recording {
@@ -149,6 +153,7 @@ impl Recording {
             fingerprint: None,
             synced: None,
             filled: Vec::new(),
+            lost: RecordedLosses::default(),
         };
 
         let locks = target.lock()?;
@@ -233,7 +238,7 @@ impl Recording {
             known = Some(filled);
             Ok::<Vec<RecordingEvent>, Error>(news)
         };
-        let mut sync_at = None;
+        let (mut sync_at, mut last_touch, mut known_losses) = (None, None, ViewVersion(0));
         let outcome = loop {
             let next = match sync_at {
                 _ if written(&consumer, &ahead) >= end => None,
@@ -247,7 +252,28 @@ impl Recording {
             }
             match next {
                 Some(Ok(Some(mut delivery))) => {
-                    ahead = split_off(&mut delivery, end);
+                    ahead = delivery.split_off(end);
+                    let is_new_touch = std::mem::replace(&mut last_touch, delivery.touch) != delivery.touch;
+                    if let Some(touch) = delivery.touch {
+                        if is_new_touch || touch == Touch::Withheld {
+                            report(RecordingEvent::Touched(
+                                delivery.first..delivery.first + delivery.count,
+                                touch,
+                            ))?;
+                        }
+                        // Before the file has them, so that no crash leaves them unmarked.
+                        if let Some((path, provenance)) = &mut provenance {
+                            let losses = consumer.losses_since(&mut known_losses);
+                            if provenance.lost.note_tokens(&delivery) || losses.is_some() {
+                                provenance.lost.note_losses(losses.unwrap_or_default());
+                                provenance.write_apart(path).await?;
+                            }
+                        }
+                    }
+                    // A receiver could not tell them from real zeros, but it can tell that heaps are missing.
+                    if delivery.touch == Some(Touch::Withheld) && matches!(sink, Sink::Spead(_)) {
+                        delivery.bytes.clear();
+                    }
                     report(RecordingEvent::Written { bytes: delivery.bytes.len() as u64 })?;
                     let (mut next, mut taken) = (delivery.first, 0);
                     if let Some((path, provenance)) = provenance.as_mut().filter(|_| delivery.first == first)
@@ -304,14 +330,6 @@ impl Recording {
         note_fills(&consumer, &mut provenance).await?.into_iter().try_for_each(&mut report)?;
         outcome.map(|()| ControlFlow::Break(consumer.position()))
     }
-}
-
-/// Takes away the tokens from number `end` on, if there are any.
-fn split_off(delivery: &mut Delivery, end: u64) -> Option<Delivery> {
-    let kept = end.checked_sub(delivery.first).filter(|&kept| kept < delivery.count)?;
-    let bytes = delivery.bytes.split_off(delivery.bytes.len() / delivery.count as usize * kept as usize);
-    let count = std::mem::replace(&mut delivery.count, kept) - kept;
-    Some(Delivery { first: end, count, bytes, ..*delivery })
 }
 
 /// Returns once a later recording is sure to go on after all that `sink` has taken, which may then be confirmed.

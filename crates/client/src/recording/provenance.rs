@@ -12,7 +12,7 @@ use retune_protocol::status::Filled;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
-use super::failed;
+use super::{RecordedLosses, failed};
 use crate::Result;
 
 const MAX_FINGERPRINT_BYTES: usize = 1 << 20;
@@ -33,6 +33,9 @@ pub(super) struct Provenance {
     /// The input of the run that is zeros, because its source was absent.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub filled: Vec<Filled>,
+    /// The tokens that lost input has touched, and that input.
+    #[serde(default, skip_serializing_if = "RecordedLosses::is_empty")]
+    pub lost: RecordedLosses,
 }
 
 /// What the files of beams are known to have on disk.

@@ -210,6 +210,8 @@ impl Controller {
             undone: view.plans.undone().map(|entry| entry.epoch),
             sources: sources.collect(),
             filled: self.log.draft.filled(),
+            missing: self.losses.missing(self.observed()),
+            losses: self.log.draft.losses(),
             subscriptions,
             history_subscriptions: history_subscriptions.collect(),
             fault: view.marks.fault.as_ref().map(ToString::to_string),

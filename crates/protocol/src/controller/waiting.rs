@@ -53,6 +53,7 @@ pub(super) fn waiting_for(
         return vec![format!("nothing: the program has halted, as {fault}")];
     }
     let mut lines = Vec::from_iter(waiting_for_commit(seen));
+    lines.extend(status.missing.iter().filter(|it| it.holds_up_output).map(ToString::to_string));
     lines.extend(waiting_for_nodes(seen, dissenters));
     lines.extend((0..run.graph.inputs.len()).flat_map(|input| waiting_for_sources(seen, run, status, input)));
     let kept = KeptInput::of(seen.view(), &run.graph).filter(|kept| kept.from < seen.view().marks.ingested);
@@ -139,7 +140,7 @@ fn waiting_for_nodes(seen: Observed, dissenters: usize) -> Vec<String> {
         && !away.is_empty()
     {
         let why = "which may hold input that a restarted source must not contradict";
-        lines.push(format!("{away}, {why} (or `retune forget --accept-loss`)"));
+        lines.push(format!("{away}, {why} (or `retune give-up`, or `retune forget --accept-loss`)"));
     }
     // A source that has not restarted adopts nothing less than it knows to be acknowledged.
     let is_given_up = |it: &Member| it.is_awaited() && it.standing == Standing::WrittenOff;
@@ -148,7 +149,7 @@ fn waiting_for_nodes(seen: Observed, dissenters: usize) -> Vec<String> {
         && !given_up.is_empty()
     {
         lines.push(format!(
-            "{given_up}, given up, but with input that a running source may need (or stop the run)"
+            "{given_up}, given up, but with input that a running source may need (or `retune give-up`)"
         ));
     }
     let has_unreadable = |&node: &NodeId| seen.report(node).is_some_and(|it| it.unreadable_copies > 0);

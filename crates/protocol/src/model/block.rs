@@ -30,7 +30,7 @@ pub enum Key {
         frame: u64,
         source: SourceId,
     },
-    /// See [`crate::model::view::Amendments::revision_at`].
+    /// See [`crate::model::view::View::snapshot_revision`].
     Snapshot {
         position: Position,
         revision: usize,

@@ -5,8 +5,8 @@ use std::ops::Range;
 use retune_compiler::{Compiled, SNAPSHOT_FRAMES};
 use retune_graph::{Graph, Name, Position, Region, Shape};
 
-use crate::model::block::{Item, Key};
-use crate::model::view::SourceEntry;
+use crate::model::block::{Item, Key, SourceId};
+use crate::model::view::{SourceEntry, View};
 
 /// The disks have room for the input of so many units of work.
 const UNITS_HELD: u64 = 3;
@@ -135,6 +135,12 @@ pub(crate) fn block_name(graph: &Graph, source: &SourceEntry, frame: u64, len: u
     }
 }
 
+/// All the tokens that a source has in these frames.
+pub(crate) fn frames_name(graph: &Graph, source: &SourceEntry, frames: Range<u64>) -> Name {
+    let first = block_name(graph, source, frames.start, 0);
+    Name { tokens: first.tokens.start..frame_tokens(graph, source.input, frames.end).start, ..first }
+}
+
 /// The blocks of the snapshot at `position`.
 pub(crate) fn snapshot_names(graph: &Graph, position: Position, ends: &[u64]) -> Vec<Name> {
     snapshot_chunks(graph, graph.carry(&graph.front(position, ends)))
@@ -213,4 +219,14 @@ pub(crate) fn first_frame_needed(graph: &Graph, position: Position) -> u64 {
     let first = graph.first_needed(&graph.front(position, &graph.open_ends()));
     let inputs = graph.inputs.iter().enumerate();
     inputs.map(|(input, endpoint)| frame_of(graph, input, first[endpoint.stream.0])).min().unwrap_or(0)
+}
+
+/// Tells the frames without which a source goes on: those that have been given up, or are kept only for dumps.
+pub(crate) fn dispensable_frames(graph: &Graph, view: &View, source: SourceId) -> impl Fn(u64) -> bool {
+    let input = view.sources[source].input;
+    let (needed, end) = (first_frame_needed(graph, view.marks.floor), view.input_end(input));
+    move |frame| {
+        view.losses.is_given_up(source, frame)
+            || (frame < needed && frame_tokens(graph, input, frame).start < end)
+    }
 }

@@ -19,5 +19,6 @@ pub(crate) mod revisions;
 pub(crate) mod route;
 pub(crate) mod storage;
 pub(crate) mod succession;
+pub(crate) mod touches;
 pub mod units;
 pub mod view;

@@ -272,6 +272,9 @@ impl Router<'_> {
             let mut nodes: Nodes =
                 view.marks.snapshot.iter().copied().filter(|&node| view.roster.is_readable(node)).collect();
             nodes.sort_by_key(|&node| !view.roster.is_alive(node));
+            if let Some(me) = self.me.filter(|_| view.losses.restarts_at(view.marks.floor)) {
+                nodes = Nodes::from_slice(&[me]);
+            }
             Some(Route { name: stored.overlap(name)?, via, nodes, width: 1, undealt: None, rival: None })
         });
         let routes: Vec<Route> = routes.collect();

@@ -107,6 +107,11 @@ impl Message {
                 let probed = question.probed.iter().map(|(_, token)| token);
                 question.known.iter().chain(probed).copied().try_for_each(check_token)
             }
+            Survey(question) => {
+                at_most("the number of blocks in a survey", question.bits(), super::survey::PAGE_BITS)?;
+                check_frame(question.frames.end)
+            }
+            Surveyed(_) => Ok(()),
             Counted(answer) => answer
                 .held
                 .iter()
@@ -138,7 +143,7 @@ impl Request {
             Open { range, .. } | DeclareAbsent { range, .. } | Stored { range, .. } => {
                 check_axes(range.ranges().count())
             }
-            Submitting { .. } | FinishUpgrade { .. } => Ok(()),
+            Submitting { .. } | FinishUpgrade { .. } | GiveUp => Ok(()),
             Gateway(report) => report.check_bounds(),
             Supply(report) => report.check_bounds(),
             Fill { gaps, .. } => {
@@ -270,6 +275,7 @@ fn check_profile(profile: &Profile) -> Checked {
 /// The controller keeps one report for each node, and only a member can send one.
 fn check_node_report(report: &NodeReport) -> Checked {
     check_nodes(&report.silent)?;
+    check_frame(report.exposed_until)?;
     let awaited = report.awaited_state.as_ref().map_or(0, |it| it.stages.len());
     at_most("the number of stages that a snapshot waits for", awaited, AwaitedState::MAX_STAGES)?;
     at_most("the number of blocks with one copy", report.single_copies, MAX_COUNT)?;
@@ -297,7 +303,12 @@ fn check_submission(submission: &Submission) -> Checked {
     let Submission { run, tables, subscriptions, first_plan, .. } = submission;
     at_most("the size of the program in bytes", encoded_bytes(run), MAX_PROGRAM_BYTES)?;
     check_duration(run.keep.max(run.lead.unwrap_or_default()))?;
-    run.fill_after.iter().flatten().copied().try_for_each(check_duration)?;
+    run.fill_after
+        .iter()
+        .chain([&submission.give_up_after])
+        .flatten()
+        .copied()
+        .try_for_each(check_duration)?;
     tables.iter().try_for_each(check_table)?;
     subscriptions.iter().try_for_each(|(name, _)| check_subscription_name(name))?;
     check_switch(first_plan)

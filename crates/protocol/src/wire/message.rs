@@ -13,9 +13,9 @@ use crate::model::deals::{DealBatch, DealCursor};
 use crate::model::heads::HeadRequest;
 use crate::model::view::{Head, OtherVersion, Profile, RunId, Update};
 use crate::wire::inventory::Page;
-use crate::wire::inventory_poll;
 use crate::wire::report::{ClientReport, Load, NodeReport};
 use crate::wire::request::{Origin, Reply, Request, RequestError};
+use crate::wire::{inventory_poll, survey};
 use crate::{Epoch, Identity, Incarnation, Right, Secret, SignedReceipt, Time, ViewVersion, Vote};
 
 pub type Nodes = SmallVec<[NodeId; 4]>;
@@ -394,6 +394,10 @@ pub enum Message {
     AskToYield {
         earliest_frame: u64,
     },
+
+    // A survey of the nodes, by the leader.
+    Survey(survey::Question),
+    Surveyed(survey::Answer),
 }
 
 /// When a block that is announced will come.

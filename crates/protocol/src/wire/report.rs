@@ -41,6 +41,8 @@ pub struct NodeReport {
     pub newest_frame: u64,
     /// The frame after the last for which this process has voted as a juror, in this run.
     pub voted_until: u64,
+    /// The frame after the last that a task can have been given before the latest loss, as far as this node can tell.
+    pub exposed_until: u64,
     /// The end of the foremost unit with state that it has done.
     pub state_reached: Position,
     /// How far the hindmost of its own chains has got, if it is behind the readers.

@@ -4,6 +4,7 @@
 //! only on the run that it was meant for, and not after its client has given up.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use retune_compiler::Plan;
 use retune_graph::{Position, Program, Rectangle, Slice};
@@ -231,6 +232,8 @@ pub enum Request {
         edge: u64,
         secret: Secret,
     },
+    /// Gives up the input that no node in service has, and has sources wait no longer for the nodes that are down.
+    GiveUp,
 }
 
 /// What a new incarnation of a source concludes from its recovery scan.
@@ -256,6 +259,8 @@ pub struct Submission {
     pub subscriptions: Vec<(String, usize)>,
     pub first_plan: Switch,
     pub tune: bool,
+    /// How long lost input is waited for. `None` if only the operator gives it up.
+    pub give_up_after: Option<Duration>,
 }
 
 /// A program that is to join the running one. See [`retune_graph::Guest`].

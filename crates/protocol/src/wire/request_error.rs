@@ -24,7 +24,7 @@ pub enum RequestError {
     NotAbsent,
     #[error(
         "{acknowledged} tokens were acknowledged, but no node in service has token {extent}, and a position keeps its \
-         content for ever; bring back a node that has it, or `retune stop --discard-unread` and submit again"
+         content for ever; bring back a node that has it, or go on without it with `retune give-up`"
     )]
     InputLost { acknowledged: u64, extent: u64 },
     /// The nodes' disks are too small for a program, a guest, a source or a table. The text says what would do.

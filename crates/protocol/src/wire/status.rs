@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::model::view::{ClusterVersion, Versions};
 pub use crate::wire::gateway::{Level, LevelFault, UnusableSender};
+pub use crate::wire::loss_status::{LossStatus, LostInput, Missing};
 use crate::wire::report::Usage;
 use crate::{Epoch, Incarnation};
 
@@ -130,6 +131,9 @@ pub struct RunStatus {
     pub sources: Vec<SourceStatus>,
     /// The input that is zeros, because its source was absent.
     pub filled: Vec<Filled>,
+    /// The input that has lost both its copies: what may yet come back, and what has been given up.
+    pub missing: Option<Missing>,
+    pub losses: Vec<LossStatus>,
     pub subscriptions: Vec<SubscriptionStatus>,
     pub history_subscriptions: Vec<HistorySubscriptionStatus>,
     pub fault: Option<String>,

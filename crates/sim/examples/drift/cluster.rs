@@ -223,6 +223,7 @@ impl<'a> Cluster<'a> {
         let (tables, id, allowed): (Vec<_>, _, _) = (tables.collect(), RUN, &self.scenario.cluster);
         let (program, lead) = (self.job.loaded.program.clone(), Some(Duration::from_secs_f64(allowed.lead)));
         self.ask(Request::Submit(Submission {
+            give_up_after: None,
             run: Run {
                 fill_after: Vec::new(),
                 id,

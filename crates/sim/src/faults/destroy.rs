@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use retune_graph::Position;
+use retune_protocol::ViewVersion;
 use retune_protocol::block::{Key, Label};
 use retune_protocol::status::Status;
 
 use super::Return;
 use crate::chance::ms;
 use crate::observer::{Loss, Promise};
-use crate::process::Errand;
+use crate::process::{Errand, Pid};
 use crate::world::{Disk, Host, Image, World};
 
 impl World {
@@ -119,7 +120,9 @@ impl World {
         // With two nodes in doubt, only a person can know that one of them will never be back.
         let is_asked = status.waiting_for.iter().any(|line| line.contains("retune forget"));
         let are_two_in_doubt = status.nodes.iter().filter(|node| node.in_doubt).count() > 1;
-        if is_asked && (are_two_in_doubt || self.has_input_with_no_sound_copy()) {
+        if self.mischief.has_lost_holders {
+            self.give_up_if_asked(&status);
+        } else if is_asked && (are_two_in_doubt || self.has_input_with_no_sound_copy()) {
             for node in self.mischief.gone.clone() {
                 self.send_operator(Duration::ZERO, Errand::Forget { node, accept_loss: true });
             }
@@ -205,6 +208,34 @@ impl World {
                 Promise::TwoCopies,
                 format!("n{node} has the last copy of {:?}, though {claim}", label.key),
             );
+        }
+    }
+
+    pub(super) fn roll_back(&mut self) -> Option<()> {
+        let (version, is_quiet) = (self.control.backup.version, self.now() > self.mischief.healed_at);
+        let knows_more =
+            |&pid: &Pid| self.processes[pid].allegiance().is_some_and(|(known, _)| known > version);
+        let witnesses: Vec<Pid> = (0..self.processes.len()).filter(knows_more).collect();
+        // With a node that knows no better, there is nothing to tell the forgetful controller from a true one.
+        (is_quiet
+            && version > ViewVersion(0)
+            && witnesses.len() + self.mischief.gone.len() == self.disks.len())
+        .then_some(())?;
+        (self.mischief.witnesses, self.mischief.rolled_back) = (witnesses, Some(self.now()));
+        self.restart_all(|host| matches!(host, Host::Controller(_)), true, ms(100));
+        self.control.records = self.control.backup.clone();
+        self.observer.runs.iter_mut().for_each(|record| record.is_stopped = true);
+        Some(())
+    }
+
+    pub fn check_refusals(&mut self) {
+        let follows = |&&pid: &&Pid| self.processes[pid].allegiance().is_some_and(|(_, refuses)| !refuses);
+        if let Some(&pid) = self.mischief.witnesses.iter().find(follows) {
+            let what = format!(
+                "{:?} does not refuse a controller whose store was rolled back",
+                self.processes[pid].seat
+            );
+            self.observer.violate(Promise::Conduct, what);
         }
     }
 }

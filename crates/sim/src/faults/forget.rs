@@ -1,4 +1,5 @@
-//! Nodes that go away with their blocks, are forgotten by the operator, and then return after all.
+//! Nodes that go away with their blocks, are forgotten by the operator, and then return after all; and nodes that
+//! take both copies of some input with them.
 
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use retune_protocol::view::Standing;
 
 use super::{Fault, Return, Target};
 use crate::process::{Errand, Seat};
-use crate::world::{Host, Side, World};
+use crate::world::{Host, Image, Side, World};
 
 /// How nodes are away.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -61,9 +62,14 @@ impl World {
         duration: Duration,
     ) -> Option<()> {
         let holders: Vec<usize> = self.holders_of(self.newest_block()?).take(count).collect();
-        for &node in &holders {
-            let (target, until) = (Target::Node(node), self.lasts(duration));
-            self.mischief.forgetting.insert(node, (accept_loss, until));
+        let until = self.lasts(duration);
+        self.mischief.forgetting.extend(holders.iter().map(|&node| (node, (accept_loss, until))));
+        self.take_away(&holders, absence, duration);
+        Some(())
+    }
+
+    fn take_away(&mut self, nodes: &[usize], absence: Absence, duration: Duration) {
+        for target in nodes.iter().copied().map(Target::Node) {
             match absence {
                 Absence::Paused => self.try_inflict(Fault::Pause(target, duration)),
                 Absence::Crashed(disk) => {
@@ -73,7 +79,7 @@ impl World {
             };
         }
         if matches!(absence, Absence::CutOff | Absence::CutOffWithConsumers) {
-            let mut hosts = Vec::from_iter(holders.into_iter().map(Host::Node));
+            let mut hosts = Vec::from_iter(nodes.iter().copied().map(Host::Node));
             if absence == Absence::CutOffWithConsumers {
                 let alive = self.processes.iter().filter(|it| it.is_alive);
                 hosts.extend(alive.filter(|it| matches!(it.seat, Seat::Consumer { .. })).map(|it| it.host));
@@ -81,7 +87,6 @@ impl World {
             let mask = hosts.iter().fold(0, |mask, host| mask | host.mask());
             self.cut_both_ways(Side::Half(mask, true), Side::Half(mask, false), None, duration);
         }
-        Some(())
     }
 
     /// The operator forgets each of those nodes as soon as `status` shows that it is down.
@@ -100,7 +105,8 @@ impl World {
 
     /// Whether the operator has given up input that may have been acknowledged.
     pub fn has_accepted_loss(&self) -> bool {
-        self.mischief.forgetting.values().any(|&(accept_loss, _)| accept_loss)
+        self.mischief.has_lost_holders
+            || self.mischief.forgetting.values().any(|&(accept_loss, _)| accept_loss)
     }
 
     /// Whether the node may compute from bytes that are replaced. None of its results may then be delivered.
@@ -109,5 +115,63 @@ impl World {
         let roster = &self.control.records.view.roster;
         let standing = roster.find(&format!("n{node}")).map(|id| roster[id].standing);
         self.now() < until || standing == Some(Standing::Expelled)
+    }
+
+    /// Takes the holders of the newest block that has two, and then those of older ones, until `count` have gone.
+    pub(super) fn lose_holders(&mut self, count: usize, absence: Absence, duration: Duration) -> Option<()> {
+        let view = &self.control.records.view;
+        let is_input =
+            |label: &Label| view.run_id() == Some(label.run) && matches!(label.key, Key::Input { .. });
+        let labels = self.disks.iter().flat_map(|disk| disk.image.blocks.keys().copied());
+        let mut labels = Vec::from_iter(labels.filter(is_input));
+        labels.sort_unstable();
+        let is_running = |&node: &usize| self.network.listeners.contains_key(&Host::Node(node));
+        let pairs =
+            labels.iter().rev().map(|&label| Vec::from_iter(self.holders_of(label).filter(is_running)));
+        let mut nodes = Vec::new();
+        for node in pairs.filter(|holders| holders.len() >= 2).flatten() {
+            nodes.extend((nodes.len() < count && !nodes.contains(&node)).then_some(node));
+        }
+        self.lose(nodes, absence, duration);
+        Some(())
+    }
+
+    pub(super) fn lose_savers(&mut self, absence: Absence, duration: Duration) {
+        let view = &self.control.records.view;
+        let is_saver = |node: &usize| {
+            view.roster.find(&format!("n{node}")).is_some_and(|id| view.marks.snapshot.contains(&id))
+        };
+        self.lose((0..self.disks.len()).filter(is_saver).collect(), absence, duration);
+    }
+
+    fn lose(&mut self, nodes: Vec<usize>, absence: Absence, duration: Duration) {
+        self.mischief.has_lost_holders = true;
+        let Absence::Crashed(disk @ (Return::Empty | Return::Never)) = absence else {
+            return self.take_away(&nodes, absence, duration);
+        };
+        for node in nodes {
+            let Some(&pid) = self.network.listeners.get(&Host::Node(node)) else { continue };
+            self.note(format_args!("FAULT n{node} loses its disk, whatever is on it"));
+            self.kill(pid, true);
+            self.disks[node].image.blocks.keys().for_each(|&label| self.observer.destroyed(label));
+            (self.disks[node].image, self.disks[node].witness) = (Image::default(), None);
+            self.mischief.destroyed.insert(node, self.processes.len());
+            self.tally.disks_destroyed += 1;
+            match disk {
+                Return::Never => _ = self.mischief.gone.insert(node),
+                _ => self.restart(pid, true, duration),
+            }
+        }
+    }
+
+    /// Unless the run does so by itself, the operator gives up whatever `status` says that it waits for.
+    pub(super) fn give_up_if_asked(&mut self, status: &Status) {
+        let missing = status.run.as_ref().and_then(|run| run.missing.as_ref());
+        self.tally.losses.missing_in_status += u64::from(missing.is_some());
+        self.tally.losses.only_kept_in_status += u64::from(missing.is_some_and(|it| !it.holds_up_output));
+        let is_asked = status.waiting_for.iter().any(|line| line.contains("retune give-up"));
+        if is_asked && self.control.records.view.losses.give_up_after.is_none() {
+            self.send_operator(Duration::ZERO, Errand::GiveUp);
+        }
     }
 }

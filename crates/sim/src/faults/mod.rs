@@ -15,9 +15,9 @@ pub(crate) mod upgrade;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use retune_protocol::Time;
 use retune_protocol::block::Label;
 use retune_protocol::node::ReadError;
-use retune_protocol::{Time, ViewVersion};
 
 pub use self::bad_disk::Defect;
 pub use self::draw::draw;
@@ -34,7 +34,6 @@ pub use self::replay::replayed_sender;
 pub(crate) use self::replay::{replay, replay_later};
 pub use self::upgrade::Release;
 use crate::chance::ms;
-use crate::observer::Promise;
 use crate::process::{Abuse, Errand, Habit, Input, Pid, Seat};
 use crate::scenario::{Step, When};
 use crate::world::{Cut, Disk, Event, Host, Side, World};
@@ -188,6 +187,14 @@ pub enum Fault {
     /// The same with the loss accepted, at the instant when the next block gets its second copy. The first source
     /// dies then too, before it has both receipts, and its successor sends other bytes.
     ForgetNextHolders(Absence, Duration),
+    /// So many holders of the newest blocks go at once, even if they take both copies with them.
+    LoseHolders {
+        count: usize,
+        absence: Absence,
+        duration: Duration,
+    },
+    /// The same for the nodes that have the snapshot at the floor.
+    LoseSavers(Absence, Duration),
     /// The next block that extends a flush reaches one node only, which the scan of this successor misses.
     OverruleInPart(Successor),
     StopReading(usize, Duration),
@@ -239,6 +246,7 @@ pub struct Mischief {
     /// The machine of each node that has moved.
     moved: BTreeMap<usize, usize>,
     trusting: Option<usize>,
+    has_lost_holders: bool,
     flipped: Vec<Label>,
     /// For each node whose disk has lost something, the first process number that can know of it.
     destroyed: BTreeMap<usize, Pid>,
@@ -529,6 +537,8 @@ impl World {
                 self.mischief.pending_forget =
                     Some(PendingForget { after: self.newest_block()?, absence, duration })
             }
+            Fault::LoseHolders { count, absence, duration } => self.lose_holders(count, absence, duration)?,
+            Fault::LoseSavers(absence, duration) => self.lose_savers(absence, duration),
             Fault::OverruleInPart(by) => self.mischief.overruling = Some(overrule::Awaited::LongerBlock(by)),
             Fault::StopReading(reading, duration) => {
                 self.lasts(duration);
@@ -563,33 +573,5 @@ impl World {
         }
         self.disks.iter_mut().for_each(Disk::apply_defects);
         Some(())
-    }
-
-    fn roll_back(&mut self) -> Option<()> {
-        let (version, is_quiet) = (self.control.backup.version, self.now() > self.mischief.healed_at);
-        let knows_more =
-            |&pid: &Pid| self.processes[pid].allegiance().is_some_and(|(known, _)| known > version);
-        let witnesses: Vec<Pid> = (0..self.processes.len()).filter(knows_more).collect();
-        // With a node that knows no better, there is nothing to tell the forgetful controller from a true one.
-        (is_quiet
-            && version > ViewVersion(0)
-            && witnesses.len() + self.mischief.gone.len() == self.disks.len())
-        .then_some(())?;
-        (self.mischief.witnesses, self.mischief.rolled_back) = (witnesses, Some(self.now()));
-        self.restart_all(|host| matches!(host, Host::Controller(_)), true, ms(100));
-        self.control.records = self.control.backup.clone();
-        self.observer.runs.iter_mut().for_each(|record| record.is_stopped = true);
-        Some(())
-    }
-
-    pub fn check_refusals(&mut self) {
-        let follows = |&&pid: &&Pid| self.processes[pid].allegiance().is_some_and(|(_, refuses)| !refuses);
-        if let Some(&pid) = self.mischief.witnesses.iter().find(follows) {
-            let what = format!(
-                "{:?} does not refuse a controller whose store was rolled back",
-                self.processes[pid].seat
-            );
-            self.observer.violate(Promise::Conduct, what);
-        }
     }
 }

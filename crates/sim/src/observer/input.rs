@@ -35,6 +35,8 @@ pub struct Fed {
     fixed: Vec<Option<u8>>,
     /// The tokens that the control store says are zeros.
     pub filled: Vec<Range<u64>>,
+    /// Those that it says have been given up.
+    pub(super) lost: Vec<Range<u64>>,
     /// What the cluster calls it.
     pub id: Option<usize>,
 }
@@ -66,12 +68,17 @@ impl Fed {
             handover: None,
             fixed: vec![None; tokens as usize],
             filled: Vec::new(),
+            lost: Vec::new(),
             id: None,
         }
     }
 
     fn is_filled(&self, token: u64) -> bool {
         self.filled.iter().any(|tokens| tokens.contains(&token))
+    }
+
+    pub fn is_lost(&self, token: u64) -> bool {
+        self.lost.iter().any(|tokens| tokens.contains(&token))
     }
 
     /// How many zeros were computed from.
@@ -88,7 +95,7 @@ impl Fed {
 }
 
 impl Record {
-    fn name(&self, feed: usize, tokens: Range<u64>) -> Name {
+    pub(super) fn name(&self, feed: usize, tokens: Range<u64>) -> Name {
         let plan = &self.workload.feeds[feed];
         let mut name = Name { tokens, ..self.inputs[plan.input].name.clone() };
         name.region.0.iter_mut().zip(plan.range.ranges()).for_each(|(all, own)| *all = own.clone());
@@ -152,11 +159,11 @@ impl Record {
         self.graph.position_of(self.name(feed, 0..1).stream, token).0 / self.graph.frame
     }
 
-    fn frame_start(&self, feed: usize, frame: u64) -> u64 {
+    pub(super) fn frame_start(&self, feed: usize, frame: u64) -> u64 {
         self.graph.input_before(self.workload.feeds[feed].input, Position(frame * self.graph.frame))
     }
 
-    fn token_bytes(&self, feed: usize) -> usize {
+    pub(super) fn token_bytes(&self, feed: usize) -> usize {
         self.graph.bytes(&self.name(feed, 0..1))
     }
 
@@ -166,7 +173,8 @@ impl Record {
         let feed = self.feeds.iter().position(|fed| fed.id == Some(source)).filter(|_| !self.is_stopped)?;
         let start = self.frame_start(feed, frame);
         let end = self.feeds[feed].acknowledged.min(start + (label.len / self.token_bytes(feed)) as u64);
-        (start < end && self.first_needed(feed) < end).then_some((feed, start..end))
+        (start < end && self.first_needed(feed) < end && !self.feeds[feed].is_lost(start))
+            .then_some((feed, start..end))
     }
 
     /// Returns the first token that had other bytes.
@@ -320,7 +328,8 @@ impl Observer {
         let len = (end - record.frame_start(feed, frame)) as usize * record.token_bytes(feed);
         let history = self.synced.get(&(record.id, Key::Input { frame, source })).into_iter().flatten();
         let holders = history.filter(|(_, bytes)| bytes.len() >= len).map(|&(node, _)| node);
-        Some(BTreeSet::from_iter(holders)).filter(|holders| holders.len() < 2)
+        Some(BTreeSet::from_iter(holders))
+            .filter(|holders| holders.len() < 2 && !record.feeds[feed].is_lost(end - 1))
     }
 
     /// Returns the nodes that have synced these tokens, for each frame.
@@ -331,10 +340,12 @@ impl Observer {
         tokens: Range<u64>,
         variant: u8,
     ) -> Vec<BTreeSet<usize>> {
+        let stretches = self.runs[run].unlost(feed, tokens).into_iter();
+        stretches.flat_map(|tokens| self.stored(run, feed, tokens, variant)).collect()
+    }
+
+    fn stored(&mut self, run: usize, feed: usize, tokens: Range<u64>, variant: u8) -> Vec<BTreeSet<usize>> {
         let mut all_holders = Vec::new();
-        if tokens.is_empty() {
-            return all_holders;
-        }
         if let Some(token) = self.runs[run].fix(feed, tokens.clone(), variant) {
             self.violate(
                 Promise::OneContent,
@@ -393,6 +404,9 @@ impl Observer {
             let size = given.len() / name.token_count() as usize;
             for (token, (given, sent)) in name.tokens.zip(given.chunks(size).zip(sent.chunks(size))) {
                 let fed = &record.feeds[feed];
+                if fed.is_lost(token) && given.iter().all(|&byte| byte == 0) {
+                    continue;
+                }
                 let (variant, was_sent) = match given[0] ^ sent[0] {
                     _ if fed.is_filled(token) => (ZEROS, given.iter().all(|&byte| byte == 0)),
                     mask => (mask, mask <= fed.variant && given.iter().zip(sent).all(|(a, b)| a ^ b == mask)),
@@ -484,7 +498,7 @@ impl Observer {
         let (is_kept, is_relied_on) = match label.key {
             Key::Input { frame, .. } => (frame >= view.marks.first_frame, false),
             // One from before an amendment has been replaced by another at the same position.
-            Key::Snapshot { position, revision, .. } if revision < view.amendments.revision_at(position) => {
+            Key::Snapshot { position, revision, .. } if revision < view.snapshot_revision(position) => {
                 (false, false)
             }
             Key::Snapshot { position, .. } => (position >= view.marks.floor, position == view.marks.floor),

@@ -101,7 +101,7 @@ impl Observer {
 
     /// What a task makes or is given must equal all else of its name. That is slow, so only amended runs are checked.
     pub fn saw_values(&mut self, run: RunId, graph: &Graph, parts: &[Part]) {
-        if self.run(run).workload.changes.is_empty() {
+        if self.run(run).workload.changes.is_empty() || !self.run(run).losses.is_empty() {
             return;
         }
         for part in parts.iter().filter(|it| !matches!(graph[it.name.stream].writer, Writer::Input(_))) {

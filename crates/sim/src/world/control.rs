@@ -156,10 +156,11 @@ impl World {
         macro_rules! take {
             ($($section:ident)*) => { $(if new.$section.changed > ViewVersion(0) { view.$section = new.$section; })* };
         }
-        take!(cluster_version roster spread run amendments plans placements tables sources marks);
+        take!(cluster_version roster spread run amendments plans placements tables sources losses marks);
 
         if is_checked {
             self.observer.fills_committed(view);
+            self.observer.losses_committed(view, &self.disks, &mut self.tally.losses);
             self.observer.ends_committed(view);
             self.observer.amendments_committed(view, &mut self.tally);
             self.observer.marks_committed(view);

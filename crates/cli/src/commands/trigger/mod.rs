@@ -11,7 +11,7 @@ use std::time::Duration;
 use miette::{IntoDiagnostic, Result};
 use retune_client::{
     CandidateFinder, CandidateOptions, Client, Consumer, ConsumerOptions, CrowdedWindow,
-    DEFAULT_SUBSCRIPTION, DEFAULT_THRESHOLD, Error, Failure, Findings,
+    DEFAULT_SUBSCRIPTION, DEFAULT_THRESHOLD, Error, Failure, Findings, Touch,
 };
 use retune_graph::Position;
 use tokio::time::timeout;
@@ -73,7 +73,15 @@ async fn search(
 ) -> Result<()> {
     let end = loop {
         let (found, is_stalled) = match timeout(STALL, consumer.next()).await {
-            Ok(Ok(Some(events))) => (finder.push(&events), false),
+            Ok(Ok(Some(events))) => {
+                if events.touch == Some(Touch::Withheld) {
+                    let tokens = events.first..events.first + events.count;
+                    note!(
+                        "warning: input was lost, so bursts in tokens {tokens:?} of the events go unreported"
+                    );
+                }
+                (finder.push(&events), false)
+            }
             Ok(Ok(None)) => break Ok(()),
             Ok(Err(
                 end @ Error::Failed(

@@ -45,6 +45,12 @@ impl Assembly {
         let epoch = here().map(|&(_, epoch)| epoch).max()?;
         let name = Name { stream, tokens: first..end, region: region.clone() };
         let parts: Vec<Part> = here().map(|(part, _)| part.clone()).collect();
-        Some(Delivery { first, count: end - first, bytes: assemble(&parts, &name, Buffer::new), epoch })
+        Some(Delivery {
+            first,
+            count: end - first,
+            bytes: assemble(&parts, &name, Buffer::new),
+            epoch,
+            touch: None,
+        })
     }
 }

@@ -6,25 +6,26 @@
 mod blocks;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use retune_buffer::Buffer;
 use retune_compiler::NodeId;
-use retune_graph::{Name, Part, Writer, assemble};
+use retune_graph::{Graph, Name, Part, Writer, assemble};
 
 use self::blocks::Blocks;
-use crate::agent::Agent;
 use crate::agent::pull::{Answered, Puller};
+use crate::agent::{Agent, News};
 use crate::client::Client;
 use crate::failure::{Failure, check_run};
 use crate::machine::ms;
 use crate::model::block::{Hash, Key, SourceId, checksum};
 use crate::model::content::Content;
-use crate::model::frames::{frame_tokens, source_token_bytes};
+use crate::model::frames::{frame_tokens, frames_name, source_token_bytes};
 use crate::model::resolved_view::{Build, ResolvedView};
 use crate::model::route::Origin;
-use crate::model::view::RunId;
+use crate::model::view::{RunId, View};
 use crate::settings::FETCHES_IN_FLIGHT;
 use crate::{Link, Message, Time};
 
@@ -81,6 +82,9 @@ impl Retriever {
         self.is_ready()?;
         let (run, name) =
             (self.agent.resolved.run.as_ref().expect("it is ready"), &self.stretches[&ticket].0);
+        if let Some(Range { start: first, end }) = given_up(self.agent.view(), &run.graph, name) {
+            return Err(Failure::Lost { first, end });
+        }
         if self.puller.is_waiting(ticket) {
             let Writer::Input(input) = run.graph[name.stream].writer else { panic!("only input is stored") };
             let oldest = frame_tokens(&run.graph, input, self.agent.view().marks.first_frame).start;
@@ -109,10 +113,11 @@ impl Retriever {
         Ok(())
     }
 
-    /// It is `Some(None)` if the nodes have released that block.
+    /// It is `Some(None)` if the nodes have released that block, or it has been given up.
     pub fn take_block(&mut self, source: SourceId, frame: u64) -> Result<Option<Option<Content>>, Failure> {
         self.is_ready()?;
-        let (key, is_released) = (Key::Input { frame, source }, frame < self.agent.view().marks.first_frame);
+        let (key, view) = (Key::Input { frame, source }, self.agent.view());
+        let is_released = frame < view.marks.first_frame || view.is_zeros(key);
         let content = self.blocks.take(key);
         if is_released {
             self.blocks.cancel(key);
@@ -157,6 +162,15 @@ impl Retriever {
     }
 }
 
+/// The first stretch that has been given up of which `name` has a part. Nodes answer with zeros for it.
+fn given_up(view: &View, graph: &Graph, name: &Name) -> Option<Range<u64>> {
+    let losses = view.losses.given_up.iter().filter(|loss| !loss.is_summary);
+    let names = losses
+        .flat_map(|loss| loss.blocks.stretches())
+        .map(|(source, frames)| frames_name(graph, &view.sources[source], frames));
+    names.filter(|lost| lost.overlap(name).is_some()).map(|lost| lost.tokens).min_by_key(|it| it.start)
+}
+
 impl Client for Retriever {
     fn agent(&self) -> &Agent {
         &self.agent
@@ -171,6 +185,16 @@ impl Client for Retriever {
             self.puller.clear(&mut self.agent);
         }
         while let Some(news) = self.agent.news.pop_front() {
+            // Nodes drop the requests that were made before then.
+            if matches!(&news, News::View(old) if old.marks.last_expulsion != self.agent.view().marks.last_expulsion)
+                && self.is_ready() == Ok(true)
+            {
+                self.puller.clear(&mut self.agent);
+                for (&ticket, (name, parts)) in &mut self.stretches {
+                    parts.clear();
+                    self.puller.request(&mut self.agent, ticket, Origin::Output, name);
+                }
+            }
             self.puller.hear(&mut self.agent, &news);
         }
     }

@@ -10,6 +10,7 @@ mod copies;
 mod draft;
 mod filling;
 mod flight;
+mod gaps;
 mod handover;
 mod home_use;
 mod lanes;
@@ -425,6 +426,11 @@ impl Client for Source {
             match (news, &mut self.phase) {
                 (News::Lost(node), Phase::Writing(writer)) => writer.copies.lost(node),
                 (News::Silent(node), Phase::Writing(writer)) => writer.copies.fell_silent(node),
+                (News::View(old), Phase::Writing(writer))
+                    if old.losses.changed != self.agent.view().losses.changed =>
+                {
+                    writer.restore_open_frame()
+                }
                 _ => {}
             }
         }

@@ -11,6 +11,7 @@ use retune_graph::Graph;
 
 use super::copies::Copies;
 use super::draft::Draft;
+use super::gaps::Unbroken;
 use super::recovery_scan::Finding;
 use super::released::ReleasedTokens;
 use crate::agent::Agent;
@@ -84,7 +85,7 @@ impl Writer {
     /// Returns the writer, and what the controller is to record of its recovery scan.
     pub fn new(
         id: Identity,
-        found: BTreeMap<u64, Finding>,
+        mut found: BTreeMap<u64, Finding>,
         view: &View,
     ) -> Result<(Writer, Adopted), Failure> {
         let (first_frame, entry) = (view.marks.first_frame, &view.sources[id.source]);
@@ -93,16 +94,15 @@ impl Writer {
         if entry.end.is_none() && end.max(entry.acknowledged) < freed {
             return Err(Failure::Ended { end });
         }
+        let Unbroken { short, extent, gone } = Unbroken::find(&id, &mut found, view);
         let held = |frame| found.get(&frame).map_or(0, |finding| (finding.len / id.token_bytes) as u64);
-        let is_whole = |frame| id.tokens(frame).start + held(frame) == id.tokens(frame).end;
         let is_final = |frame| {
             found.get(&frame).is_none_or(|finding| {
                 finding.copies >= 2 && !entry.is_taken_over(finding.label.incarnation, frame)
             })
         };
-        let short = (first_frame..).find(|&frame| !is_whole(frame)).expect("only so much was found");
         let from = (first_frame..short).find(|&frame| !is_final(frame)).unwrap_or(short);
-        let mut adopted = Adopted { from, extent: id.tokens(short).start + held(short), strays: Vec::new() };
+        let mut adopted = Adopted { from, extent, strays: Vec::new() };
         for &frame in found.range(short + 1..).map(|(frame, _)| frame) {
             let first = id.tokens(frame).start;
             let start = adopted.strays.pop_if(|last| last.end == first).map_or(first, |last| last.start);
@@ -118,7 +118,7 @@ impl Writer {
             fetched: BTreeMap::new(),
             extent: adopted.extent.min(own_end),
             replicated: id.tokens(from).start.min(own_end),
-            replicated_beyond: BTreeMap::new(),
+            replicated_beyond: gone,
             cursor: 0,
             checked: 0,
             open: Vec::new(),
@@ -333,12 +333,21 @@ impl Writer {
             let tokens = first..first + (draft.content.len() / self.id.token_bytes) as u64;
             let outcome = match agent.view().sources[self.id.source].fills.overlapping(&tokens) {
                 Some(filled) => Err(Failure::Filled { first: filled.start, end: filled.end }),
-                None if frame < first_frame => {
+                None if agent.view().losses.is_given_up(self.id.source, frame) => {
+                    let len = (tokens.end - self.id.tokens(frame).start) as usize * self.id.token_bytes;
+                    self.replicated_beyond.insert(frame, len);
+                    Ok(true)
+                }
+                None if frame < first_frame
+                    || (tokens.end <= self.claim.extent && !self.found.contains_key(&frame)) =>
+                {
                     // A frame that was flushed comes again from its start.
                     let unchecked = self.checked.clamp(first, tokens.end)..tokens.end.min(end);
                     let ours =
                         &draft.content.bytes[(unchecked.start - first) as usize * self.id.token_bytes..];
-                    self.released.compare(unchecked, ours, released_end).map(|()| true)
+                    self.released
+                        .compare(unchecked, ours, released_end.max(self.id.tokens(frame).end.min(end)))
+                        .map(|()| true)
                 }
                 None => self.write(agent, frame, &draft),
             };
@@ -482,119 +491,4 @@ impl Identity {
 }
 
 #[cfg(test)]
-mod tests {
-    use retune_compiler::NodeId;
-    use retune_graph::{Builder, Definition, Edge, Elem, Fault, Firing, Op, Shape};
-
-    use super::*;
-    use crate::model::view::SourceEntry;
-    use crate::{FlagRow, ViewVersion};
-
-    #[derive(Debug)]
-    struct Idle;
-
-    impl Op for Idle {
-        fn fire(&self, _: Firing<'_>) -> Result<(), Fault> {
-            unreachable!("there is no plan")
-        }
-
-        fn seconds(&self) -> f64 {
-            1.0
-        }
-    }
-
-    /// A frame is four bytes. The writer has gone on while a stray in the second still waits, and no node answers any
-    /// more. Returns how many of `tokens` it accepts.
-    fn checked(stray: &'static [u8], tokens: &'static [u8]) -> u64 {
-        let (mut writer, mut agent) = beside_a_stray(stray);
-        writer.push(Bytes::from(tokens).into());
-        writer.advance(&mut agent).unwrap();
-        writer.checked
-    }
-
-    fn beside_a_stray(stray: &'static [u8]) -> (Writer, Agent) {
-        let (mut builder, byte) = (Builder::default(), || Shape::new(Elem::I8, &[]));
-        builder.frame(4).input("x", byte());
-        builder.stage("idle", Definition::new(Idle).read(1, 1).write(1, byte()), vec![Edge::new("x")]);
-        let id = Identity {
-            run: RunId(1),
-            graph: Arc::new(builder.output("y", "idle").finish().unwrap()),
-            input: 0,
-            source: 0,
-            incarnation: Incarnation(2),
-            secret: Secret([0; 16]),
-            token_bytes: 1,
-            packing: Packing::default(),
-            has_jury: false,
-        };
-        let mut agent = Agent::new(|_| Err(String::new()), 0);
-        agent.resolved.view.sources.edit(ViewVersion(1)).push(SourceEntry::new(0, 0..1));
-        let label = Label::new(id.run, id.key(1), Incarnation(1), stray);
-        let finding = Finding { label, len: stray.len(), nodes: vec![NodeId(0)], copies: 1 };
-        let (mut writer, _) = Writer::new(id, [(1, finding)].into(), agent.view()).unwrap();
-        writer.fetched.insert(1, Bytes::from(stray).into());
-        writer.advance(&mut agent).unwrap();
-        writer.has_adopted = true;
-        (writer, agent)
-    }
-
-    /// Fills the gap, has the nodes release the stray, and then sends and flushes each piece.
-    fn after_release(pieces: &[&'static str]) -> Result<u64, Failure> {
-        let (mut writer, mut agent) = beside_a_stray(b"left");
-        writer.push(Bytes::from("gap ").into());
-        writer.advance(&mut agent).unwrap();
-        agent.resolved.view.marks.edit(ViewVersion(2)).first_frame = 2;
-        writer.advance(&mut agent).unwrap();
-        for &piece in pieces {
-            writer.push(Bytes::from(piece).into());
-            writer.flush();
-            writer.advance(&mut agent)?;
-        }
-        assert_eq!(writer.released.stray(4).is_some(), writer.checked < 8);
-        Ok(writer.checked)
-    }
-
-    #[test]
-    fn other_bytes_are_refused_although_the_stray_has_been_freed() {
-        assert_eq!(after_release(&["left"]), Ok(8));
-        assert_eq!(after_release(&["le"]), Ok(6));
-        assert_eq!(after_release(&["le", "", "ft new"]), Ok(12));
-        for pieces in [&["lift"][..], &["li"], &["le", "n"]] {
-            assert_eq!(after_release(pieces), Err(Failure::Different { first: 4, end: 8 }));
-        }
-    }
-
-    #[test]
-    fn released_tokens_are_never_acknowledged_but_may_be_skipped() {
-        let repeat = |skipped_before| {
-            let (Writer { id, .. }, mut agent) = beside_a_stray(b"left");
-            agent.resolved.view.marks.edit(ViewVersion(2)).first_frame = 2;
-            let (mut writer, _) = Writer::new(id, BTreeMap::new(), agent.view()).unwrap();
-            writer.begin(1);
-            writer.released.skip_before(skipped_before);
-            writer.push(Bytes::from("ap left new").into());
-            (writer.advance(&mut agent), writer.checked)
-        };
-        assert_eq!(repeat(0), (Err(Failure::Released { end: 8 }), 1));
-        assert_eq!(repeat(7), (Err(Failure::Released { end: 8 }), 4));
-        assert_eq!(repeat(8), (Ok(()), 12));
-    }
-
-    #[test]
-    fn found_tokens_keep_their_flags_in_a_longer_block() {
-        let (mut writer, mut agent) = beside_a_stray(b"le");
-        let mut ours = Content::from(Bytes::from("gap left"));
-        ours.flags.push(0..8, FlagRow::new(&[0]));
-        writer.push(ours);
-        writer.advance(&mut agent).unwrap();
-        let flags = writer.copies.tokens(1).unwrap().flags;
-        assert_eq!([0, 1, 2, 3].map(|it| flags.row_at(it).is_some()), [false, false, true, true]);
-    }
-
-    #[test]
-    fn a_stray_that_still_waits_is_compared_although_its_only_holder_is_lost() {
-        assert_eq!(checked(b"left", b"gap left new"), 12);
-        assert_eq!(checked(b"le", b"gap left new"), 12);
-        assert_eq!(checked(b"left", b"gap lift new"), 4);
-    }
-}
+mod tests;

@@ -8,7 +8,7 @@ use retune_rights::limits::*;
 use super::Callers;
 use crate::controller::observed::Observed;
 use crate::model::view::{Fills, Profile, SourceEntry, Subscription, TableEntry, Turns, View};
-use crate::wire::bounds::{Checked, at_most};
+use crate::wire::bounds::{Checked, at_most, encoded_bytes};
 use crate::wire::request::{Request, RequestError};
 use crate::{Link, Right};
 
@@ -44,7 +44,7 @@ pub fn check_room(view: &View, request: &Request) -> Checked {
         // Expired versions make way for a new one, and plans are checked as they are made.
         StageTable { .. } | Switch(_) => Ok(()),
         // These are checked as they are committed.
-        Add(_) | Remove { .. } => Ok(()),
+        Add(_) | Remove { .. } | GiveUp => Ok(()),
         // Their section keeps to its own limits.
         SubscribeToHistory { .. } | ConfirmHistory { .. } | LeaveHistory { .. } => Ok(()),
         Submitting { .. } | Stop { .. } | Tune { .. } | SetTable { .. } | Drain { .. } | Forget { .. } => {
@@ -59,10 +59,24 @@ pub fn check_room(view: &View, request: &Request) -> Checked {
 
 /// The same if the sources grew by so many bytes.
 pub fn check_sources(view: &View, added: usize) -> Checked {
-    let bytes = view.sources.iter().map(SourceEntry::max_bytes).sum::<usize>()
+    at_most(
+        "the size in bytes of all sources with their notes",
+        sources_bytes(view) + added,
+        MAX_SOURCES_BYTES,
+    )
+}
+
+/// The record of lost input shares their budget.
+fn sources_bytes(view: &View) -> usize {
+    view.sources.iter().map(SourceEntry::max_bytes).sum::<usize>()
         + view.turns.count() * Turns::SLICE_BYTES
-        + added;
-    at_most("the size in bytes of all sources with their notes", bytes, MAX_SOURCES_BYTES)
+        + encoded_bytes(&view.losses.given_up)
+}
+
+/// By how many bytes that record may grow.
+pub fn room_for_losses(view: &View) -> usize {
+    let own = MAX_LOSSES_BYTES.saturating_sub(encoded_bytes(&view.losses.given_up));
+    own.min(MAX_SOURCES_BYTES.saturating_sub(sources_bytes(view)))
 }
 
 fn check_subscriptions<'a>(all: impl Iterator<Item = (&'a String, &'a Slice)>) -> Checked {

@@ -93,10 +93,15 @@ impl Callers {
 
     /// Sends a node an inventory poll's question, after the view that it needs to answer.
     pub fn send_question(&mut self, seen: Observed, link: Link, question: &Question) {
-        if self.links.get(&link).is_some_and(|caller| caller.have.version < question.version) {
+        self.send_under(seen, link, question.version, Message::Count(question.clone()));
+    }
+
+    /// Sends a message that is heeded only under a view of this `version`, and first the view if need be.
+    pub fn send_under(&mut self, seen: Observed, link: Link, version: ViewVersion, message: Message) {
+        if self.links.get(&link).is_some_and(|caller| caller.have.version < version) {
             self.tell(seen, link);
         }
-        self.send(link, Message::Count(question.clone()));
+        self.send(link, message);
     }
 
     /// Holds a reply back until `version` has been committed and broadcast.

@@ -12,7 +12,7 @@ use crate::controller::observed::Observed;
 use crate::controller::requests::{Outcome, wait_for};
 use crate::machine::ms;
 use crate::model::block::SourceId;
-use crate::model::frames::input_position;
+use crate::model::frames::{dispensable_frames, frame_of, input_position};
 use crate::model::kept_input::KeptInput;
 use crate::model::view::{Adopted, RunId};
 use crate::wire::request::{Adoption, RequestError};
@@ -118,9 +118,15 @@ impl Ingest {
             return Ok(Some(false));
         }
         // Outputs of these tokens may have been delivered, so they must not be given other bytes.
-        let acknowledged = seen.acknowledged(seen.current(Some(run))?, source);
+        let (run, view) = (seen.current(Some(run))?, seen.view());
+        let acknowledged = seen.acknowledged(run, source);
+        let frame = frame_of(&run.graph, view.sources[source].input, extent);
         if extent < acknowledged {
-            return Err(RequestError::InputLost { acknowledged, extent });
+            return match dispensable_frames(&run.graph, view, source)(frame) {
+                true => Ok(Some(false)),
+                false if view.losses.give_up_after.is_some() => Ok(None),
+                false => Err(RequestError::InputLost { acknowledged, extent }),
+            };
         }
         Ok(if is_first {
             Some(true)

@@ -24,8 +24,10 @@ impl<'a> Observed<'a> {
             && (!self.is_quiet(node) || self.membership.detector().is_undecided(self.now, node))
     }
 
-    /// A report from before an amendment speaks of another snapshot, if the amendment lies before its position.
+    /// A report from before an amendment or a loss speaks of another snapshot, if that lies before its position.
     pub fn has_snapshot(self, report: &NodeReport, position: Position) -> bool {
-        report.snapshots.contains(&position) && report.version >= self.view().amendments.version_at(position)
+        let changed =
+            self.view().amendments.version_at(position).max(self.view().losses.version_at(position));
+        report.snapshots.contains(&position) && report.version >= changed
     }
 }

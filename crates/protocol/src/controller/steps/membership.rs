@@ -1,14 +1,18 @@
-//! Edits the roster as nodes join, fail, return and leave. The decisions are made in `membership/`.
+//! Edits the roster as nodes join, fail, return and leave, and the record of the input that was lost with them.
+//! The decisions are made in `membership/` and `losses/`.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use retune_compiler::NodeId;
 
+use super::requests::DONE;
 use crate::controller::Controller;
-use crate::controller::callers::admission::check_room_for_node;
+use crate::controller::callers::admission::{check_room_for_node, room_for_losses};
+use crate::controller::deadlines::Cause;
 use crate::controller::ingest::small_hosts;
 use crate::controller::log::edit;
+use crate::controller::losses::{exposed_until, is_waited_for};
 use crate::controller::membership::doubts::{
     must_confirm_rescue, narrower_doubt_limit, new_doubt, settled_doubts,
 };
@@ -19,11 +23,14 @@ use crate::controller::membership::leaving::{
     DrainStep, blocked_drains, next_drain_step, selected_nodes, standing_once_forgotten,
 };
 use crate::controller::observed::observed;
-use crate::controller::requests::Pending;
-use crate::model::view::{Member, Profile, Separation, Standing, State};
-use crate::wire::bounds::Checked;
+use crate::controller::requests::{Outcome, Pending, wait_for};
+use crate::limits::MAX_LOSSES_BYTES;
+use crate::model::view::{Blocks, Loss, Member, Profile, Separation, Standing, State};
+use crate::wire::bounds::{Checked, encoded_bytes};
 use crate::wire::report::NodeReport;
 use crate::wire::request::{Request, RequestError};
+use crate::wire::status::LossStatus;
+use crate::wire::survey::Answer;
 use crate::{JoinRefusal, Link, Message, Time};
 
 impl Controller {
@@ -310,6 +317,104 @@ impl Controller {
             edit!(self, plans).without.retain(|node| !nodes.contains(node));
         }
         Ok(next == State::Drained)
+    }
+
+    pub(in crate::controller) fn notice_losses(&mut self) {
+        if self.log.draft.run.is_none() {
+            return;
+        }
+        let suspects = self.losses.suspects(observed!(self));
+        if suspects != self.view().losses.suspects {
+            edit!(self, losses).suspects = suspects;
+        }
+        self.ask_for_survey();
+        if self.losses.is_time_up(self.observed()) {
+            self.give_up_lost_input("its time was up");
+        }
+        if let Some(until) = exposed_until(self.observed()) {
+            edit!(self, losses)
+                .given_up
+                .iter_mut()
+                .for_each(|loss| _ = loss.exposed_until.get_or_insert(until));
+        }
+    }
+
+    fn ask_for_survey(&mut self) {
+        let Some((question, links)) = self.losses.survey(observed!(self)) else { return };
+        for link in links {
+            self.callers.send_under(
+                observed!(self),
+                link,
+                question.version,
+                Message::Survey(question.clone()),
+            );
+        }
+    }
+
+    pub(in crate::controller) fn hear_survey(&mut self, link: Link, answer: Answer) {
+        let node = self.callers.node_of(link);
+        if let Some(node) = node.filter(|&node| self.membership.detector().link(node) == Some(link)) {
+            self.losses.hear(node, answer);
+        }
+    }
+
+    /// Answers [`Request::GiveUp`](crate::wire::request::Request::GiveUp).
+    pub(super) fn give_up_on_request(&mut self, pending: &mut Pending) -> Outcome {
+        self.observed().current(None)?;
+        let nothing =
+            "no input that an output needs is missing, and no source can be waiting for a lost node";
+        if self.view().losses.suspects.is_empty() {
+            return Err(nothing.into());
+        }
+        if !self.losses.is_informed_since(self.observed(), *pending.since.get_or_insert(self.now)) {
+            return wait_for(Cause::Nodes);
+        }
+        match self.give_up_lost_input("the operator said so") {
+            true => DONE,
+            false if self.loss().is_none() => Err(nothing.into()),
+            false => Err("the record of lost input is full; try again once more output has been read".into()),
+        }
+    }
+
+    /// Returns whether that changed anything. If the view has no room for all the blocks, the earliest go first.
+    fn give_up_lost_input(&mut self, why: &str) -> bool {
+        let loss = self.loss().and_then(|loss| self.fitted(loss));
+        let is_any_waited_for = self.view().roster.0.iter().any(is_waited_for);
+        if is_any_waited_for {
+            let members = edit!(self, roster).0.iter_mut().filter(|member| is_waited_for(member));
+            members.for_each(|member| member.standing = Standing::WrittenOff);
+            self.decide(None, format!("sources wait no longer for the nodes that are down, because {why}"));
+        }
+        let Some(loss) = loss else { return is_any_waited_for };
+        let text = format!("{}, because {why}", LossStatus::of(&self.log.draft, &loss));
+        tracing::warn!("{text}");
+        self.decide(None, text);
+        // From this version on, nobody uses a value that was computed or asked for under an earlier one.
+        let marks = edit!(self, marks);
+        marks.last_expulsion = loss.version;
+        if loss.restart.is_some() {
+            (marks.snapshot, marks.saving) = (Vec::new(), None);
+        }
+        edit!(self, losses).given_up.push(loss);
+        true
+    }
+
+    fn loss(&self) -> Option<Loss> {
+        self.losses.loss(self.observed(), self.ingest.dealer()?.log())
+    }
+
+    fn fitted(&mut self, mut loss: Loss) -> Option<Loss> {
+        if room_for_losses(self.view()) < encoded_bytes(&loss).max(MAX_LOSSES_BYTES / 2) {
+            let (mut losses, marks) = ((*self.view().losses).clone(), &self.view().marks);
+            losses.summarize(marks.floor, marks.first_frame);
+            if losses.given_up != self.view().losses.given_up {
+                *edit!(self, losses) = losses;
+            }
+        }
+        let rest = encoded_bytes(&Loss { blocks: Blocks::default(), ..loss.clone() }) + Blocks::ENTRY_BYTES;
+        let stretches = room_for_losses(self.view()).checked_sub(rest)? / Blocks::ENTRY_BYTES;
+        loss.blocks.keep_earliest(stretches);
+        (stretches > 0).then_some(loss)
     }
 }
 

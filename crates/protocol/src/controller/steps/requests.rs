@@ -133,6 +133,7 @@ impl Controller {
                     outcome => Ok(outcome.map(|()| Reply::Done)?),
                 }
             }
+            Request::GiveUp => self.give_up_on_request(pending),
             Request::FinishUpgrade { to, force } => self.finish_upgrade(to, force),
             Request::Status | Request::LatestStatus => {
                 return Ok(Reply::Status(Box::new(self.status())));
@@ -262,6 +263,7 @@ impl Controller {
         let (without, _) = nodes_for(self.observed(), &submission.first_plan)?;
         tracing::info!(run = run.id.to_string(), program = run.program.file, "submitted");
         *edit!(self, run) = Some(run);
+        edit!(self, losses).give_up_after = submission.give_up_after;
         *edit!(self, tables) = tables;
         *edit!(self, subscriptions) = subscriptions;
         // These enter the view at once, so that a new leader would make the first plan in the same way.
@@ -299,12 +301,14 @@ impl Controller {
         edit!(self, sources).clear();
         *edit!(self, source_hosts) = Default::default();
         *edit!(self, turns) = Turns::cleared(self.log.next());
+        *edit!(self, losses) = Default::default();
         edit!(self, tables).clear();
         *edit!(self, inheritance) = Default::default();
         edit!(self, subscriptions).clear();
         *edit!(self, history) = Default::default();
         self.reset_roster();
         self.end_checks = Default::default();
+        self.losses = Default::default();
         self.ingest.end_run();
         self.progress.end_run();
         self.switcher.end_run();

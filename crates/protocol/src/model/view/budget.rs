@@ -89,6 +89,7 @@ impl View {
             sources,
             source_hosts,
             turns,
+            losses,
             tables,
             inheritance,
             subscriptions,
@@ -105,7 +106,11 @@ impl View {
         at_most("the size of the amendments", encoded_bytes(&**amendments), MAX_AMENDMENTS_BYTES)?;
         at_most("the size of the plans", encoded_bytes(&**plans), MAX_PLANS_BYTES)?;
         placements.check_budget()?;
-        at_most("the size of the sources", encoded_bytes(&(&**sources, &**turns)), MAX_SOURCES_BYTES)?;
+        at_most(
+            "the size of the sources",
+            encoded_bytes(&(&**sources, &**turns, &losses.given_up)),
+            MAX_SOURCES_BYTES,
+        )?;
         at_most("the size of the sources' hosts", encoded_bytes(&**source_hosts), MAX_SOURCE_HOSTS_BYTES)?;
         at_most(
             "the size of the table versions",
@@ -125,6 +130,7 @@ impl View {
                 spread,
                 marks,
                 is_stopping,
+                &losses.suspects,
                 history_subscriptions,
             )),
             MAX_OTHER_BYTES,

@@ -17,6 +17,7 @@ mod format;
 mod history;
 mod inheritance;
 mod jury;
+mod losses;
 mod packed_plan;
 mod placement;
 mod program;
@@ -52,6 +53,7 @@ pub use format::*;
 pub use history::*;
 pub use inheritance::*;
 pub use jury::*;
+pub use losses::*;
 pub use packed_plan::*;
 pub use placement::*;
 pub use program::*;
@@ -165,6 +167,7 @@ sections! {
     sources: Vec<SourceEntry>,
     source_hosts: SourceHosts,
     turns: Turns,
+    losses: Losses,
     tables: Vec<TableEntry>,
     inheritance: Inheritance,
     subscriptions: Vec<Subscription>,
@@ -264,6 +267,7 @@ impl View {
             &self.amendments.changed,
             &self.placements.changed,
             &self.is_stopping.changed,
+            &self.marks.last_expulsion,
         ];
         changes
             .into_iter()
@@ -275,7 +279,12 @@ impl View {
     }
 
     pub fn snapshot_key(&self, position: Position, chunk: usize) -> Key {
-        Key::Snapshot { position, revision: self.amendments.revision_at(position), chunk }
+        Key::Snapshot { position, revision: self.snapshot_revision(position), chunk }
+    }
+
+    /// It rises whenever an amendment or a loss changes the carry at `position`, so old chunks are never mixed with new.
+    pub fn snapshot_revision(&self, position: Position) -> usize {
+        self.amendments.revision_at(position) + self.losses.version_at(position).0 as usize
     }
 
     /// An input ends where the shortest of its sources does. `u64::MAX` while none has.

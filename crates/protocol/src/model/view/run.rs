@@ -264,8 +264,8 @@ pub struct Watermarks {
     /// Who is to store which snapshot next.
     pub saving: Option<(Position, Vec<NodeId>)>,
     pub fault: Option<Fault>,
-    /// The version in which nodes were last expelled, or zero. Values that were computed or asked for under an
-    /// older view may come from input that has been replaced since, so everybody discards them.
+    /// The version in which nodes were last expelled or lost input was given up, or zero. Values that were computed
+    /// or asked for under an older view may come from input that has been replaced since, so everybody discards them.
     pub last_expulsion: ViewVersion,
     /// The latest position of any table version whose record has been dropped for want of room.
     pub last_forgotten: Option<Position>,

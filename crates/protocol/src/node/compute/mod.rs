@@ -16,6 +16,7 @@ mod answers;
 mod checkpoints;
 mod kernels;
 mod lookahead;
+mod losses;
 mod memory;
 mod offers;
 mod pins;
@@ -40,6 +41,7 @@ use retune_compiler::{Compiled, NodeId};
 use self::checkpoints::Checkpoints;
 use self::kernels::Kernels;
 use self::lookahead::Lookahead;
+use self::losses::Exposure;
 use self::offers::Offers;
 use self::recall::Recall;
 use self::results::Results;
@@ -80,6 +82,7 @@ pub(super) struct Compute {
     lookahead: Lookahead,
     unread: UnreadState,
     warm_links: WarmLinks,
+    exposure: Exposure,
 }
 
 impl Compute {
@@ -99,6 +102,7 @@ impl Compute {
             lookahead: Lookahead::default(),
             unread: UnreadState::default(),
             warm_links: WarmLinks::default(),
+            exposure: Exposure::default(),
         }
     }
 
@@ -305,6 +309,9 @@ impl Compute {
             self.tables.take_stock(&cx.agent, storage.blocks());
         }
         if let Some(run) = &cx.agent.resolved.run {
+            let stored = storage.blocks().has_frames_from(0).then(|| storage.blocks().newest_frame() + 1);
+            let ingested = view.marks.ingested.0.div_ceil(run.graph.frame);
+            self.exposure.follow(old, &view, is_new_run, stored.unwrap_or(0), ingested);
             let first_needed = run.graph.first_needed(&run.floor);
             self.results.drop_before(&first_needed);
             self.spill.drop_before(&first_needed);
@@ -449,6 +456,7 @@ impl Compute {
         report.tables_prepared = self.kernels.tables();
         report.snapshots = snapshots::whole(agent, storage.blocks());
         report.awaited_state = self.snapshots.awaited(agent);
+        report.exposed_until = self.exposure.until();
         report.state_reached = tally.state_reached;
         report.hindmost_state = unread::hindmost_state(agent, &self.results);
         report.waiting = self.work.puller.waiting(agent);

@@ -38,7 +38,7 @@ impl Storage {
             && match label.key {
                 Key::Input { frame, .. } => frame >= view.marks.first_frame,
                 Key::Snapshot { position, revision, .. } => {
-                    position >= view.marks.floor && revision >= view.amendments.revision_at(position)
+                    position >= view.marks.floor && revision >= view.snapshot_revision(position)
                 }
                 Key::Table { hash, .. } => {
                     view.tables.iter().any(|entry| entry.hash == hash && !entry.expired)

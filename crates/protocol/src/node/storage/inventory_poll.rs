@@ -1,4 +1,4 @@
-//! A node's part in an [inventory poll](crate::wire::inventory_poll).
+//! A node's part in an [inventory poll](crate::wire::inventory_poll), and in a [survey].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -8,10 +8,11 @@ use super::Storage;
 use super::block_index::keys;
 use crate::machine::ms;
 use crate::model::block::{Item, Key, Label, SourceId};
-use crate::model::frames::{block_name, frame_of};
+use crate::model::frames::{block_name, frame_of, frame_tokens};
 use crate::node::Context;
 use crate::wire::inventory_poll::{Answer, Question};
 use crate::wire::report::SourceReport;
+use crate::wire::survey;
 use crate::{Link, Message, Time};
 
 /// An answer lists so many stretches exactly, and at most one more for each source.
@@ -89,6 +90,30 @@ impl Storage {
             Link::Controller,
             Message::Counted(Answer { began: question.began, held, replicated, probed, omitted, waiting }),
         );
+    }
+
+    /// The leader asks again if it gets no answer. A block in quarantine counts only once it has been read.
+    pub(super) fn answer_survey(&self, cx: &mut Context, question: survey::Question) {
+        let (view, Some(run)) = (cx.agent.view(), &cx.agent.resolved.run) else { return };
+        if !cx.is_current(question.run) || view.version() < question.version || question.frames.is_empty() {
+            return;
+        }
+        let mut answer = question.empty_answer();
+        let synced = self.block_index.held.range(keys(question.frames.clone())).map(|(_, held)| held.item);
+        for item in synced.chain(self.block_index.writing()) {
+            let Key::Input { frame, source } = item.label.key else { continue };
+            let Some((entry, &known)) = view.sources.get(source).zip(question.known.get(source)) else {
+                continue;
+            };
+            let all = frame_tokens(&run.graph, entry.input, frame);
+            let wanted = if all.contains(&known) && known > all.start { known } else { all.end };
+            let held = block_name(&run.graph, entry, frame, cx.agent.resolved.standing_bytes(item)).tokens;
+            if item.label.run == run.id && question.frames.contains(&frame) && held.end >= wanted {
+                let (byte, bit) = question.place(source, frame);
+                answer.held[byte] |= bit;
+            }
+        }
+        cx.agent.send(Link::Controller, Message::Surveyed(answer));
     }
 }
 

@@ -335,6 +335,7 @@ impl Storage {
                 self.take_handover(cx, room, link, (label, secret), is_intact(label.body_crc), body)
             }
             (Message::Count(question), Link::Controller) => self.answer_inventory_poll(cx, question),
+            (Message::Survey(question), Link::Controller) => self.answer_survey(cx, question),
             (Message::Watch { report: ClientReport::Source(report), .. }, _) => self.hear_source(cx, &report),
             (Message::Fetch { run, key }, _) => self.fetch(cx, link, run, key),
             _ => {}

@@ -1,0 +1,54 @@
+//! How a source goes on beside blocks of its own that have lost both their copies.
+
+use std::collections::BTreeMap;
+
+use super::recovery_scan::Finding;
+use super::writer::{Identity, Writer};
+use crate::model::frames::dispensable_frames;
+use crate::model::view::View;
+
+/// The frames at the start of what a recovery scan has found, up to the first gap that matters.
+pub(super) struct Unbroken {
+    /// The frame of that gap.
+    pub short: u64,
+    /// The tokens before it. Lost ones count only as far as they are known to have been sent.
+    pub extent: u64,
+    /// The frames before it that are not whole, and that nothing needs, with the bytes of each that count as acknowledged.
+    pub gone: BTreeMap<u64, usize>,
+}
+
+impl Unbroken {
+    /// Takes whatever is left of the frames that are gone out of `found`.
+    pub fn find(id: &Identity, found: &mut BTreeMap<u64, Finding>, view: &View) -> Unbroken {
+        let end_of = |frame| {
+            id.tokens(frame).start + found.get(&frame).map_or(0, |it| (it.len / id.token_bytes) as u64)
+        };
+        let (mut gone, is_dispensable) = (Vec::new(), dispensable_frames(&id.graph, view, id.source));
+        let mut broken = (view.marks.first_frame..).filter(|&frame| end_of(frame) != id.tokens(frame).end);
+        let short = loop {
+            match broken.next().expect("only so much was found") {
+                frame if is_dispensable(frame) => gone.push(frame),
+                frame => break frame,
+            }
+        };
+        let ingested = id.graph.input_before(id.input, view.marks.ingested).min(view.input_end(id.input));
+        let last = found.keys().last().copied().unwrap_or(0).max(view.marks.first_frame);
+        let sent = end_of(last).max(ingested).max(view.sources[id.source].acknowledged);
+        let extent = end_of(short).min(sent);
+        gone.iter().for_each(|frame| _ = found.remove(frame));
+        gone.retain(|&frame| id.tokens(frame).start < extent);
+        let short = if extent < id.tokens(short).start { id.frame_of(extent) } else { short };
+        let len =
+            |frame| (id.tokens(frame).end.min(extent) - id.tokens(frame).start) as usize * id.token_bytes;
+        Unbroken { short, extent, gone: gone.into_iter().map(|frame| (frame, len(frame))).collect() }
+    }
+}
+
+impl Writer {
+    /// Sends the start of the open frame again, if it was flushed. That is all that a source keeps of what is acknowledged.
+    pub fn restore_open_frame(&mut self) {
+        if self.replicated > self.id.tokens(self.id.frame_of(self.cursor)).start {
+            self.flush();
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! Which tokens of an output depend on input that was given up.
+//!
+//! Nodes answer a reader as usual, with values that are made from zeros. This decides what the reader does with them:
+//!
+//! - A token that reads lost input through stages without state is *withheld*. It is never delivered again, so the only
+//!   value that it can ever have had is the real one.
+//! - A stage with state passes the loss on to all its later tokens. Those are withheld as far as a task can have got with
+//!   the real samples. Nobody has had the rest, so they are delivered, and marked.
+
+use std::ops::Range;
+
+use retune_graph::{Graph, Name, Numbered, Read, StreamId, Writer};
+
+use crate::model::frames::frames_name;
+use crate::model::resolved_view::{ResolvedRun, ResolvedView};
+use crate::model::view::{Loss, View};
+
+/// What lost input has done to a token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Touch {
+    /// It has no value any more, and its bytes are zeros.
+    Withheld,
+    /// It comes from state that has taken in zeros in place of lost input.
+    ThroughState,
+}
+
+/// The touches of all losses on one output.
+#[derive(Debug)]
+pub struct Touches {
+    /// In order, and apart.
+    withheld: Vec<Range<u64>>,
+    through_state: u64,
+    /// From this token on, it is not yet known what is withheld.
+    undecided: u64,
+}
+
+impl Touches {
+    pub fn of(resolved: &ResolvedView, output: usize) -> Touches {
+        let mut touches = Touches { withheld: Vec::new(), through_state: u64::MAX, undecided: u64::MAX };
+        let (view, Some(run)) = (&resolved.view, &resolved.run) else { return touches };
+        for loss in &view.losses.given_up {
+            // A long stage that was rewritten keeps a running total, which has no memory of earlier firings.
+            let graph = if loss.restart.is_some() { &run.graph } else { run.graph.as_written() };
+            let Some(endpoint) = graph.outputs.get(output) else { continue };
+            let Reach { direct, through_state } =
+                reach(graph, lost_names(view, run, graph, loss))[endpoint.stream.0].clone();
+            touches.withheld.extend(direct);
+            touches.through_state = touches.through_state.min(through_state);
+            match loss.exposed_until.map(|end| run.graph.front(end, &run.graph.open_ends())) {
+                Some(front) => touches.withheld.push(through_state..run.graph.output_before(&front, output)),
+                None => touches.undecided = touches.undecided.min(through_state),
+            }
+        }
+        touches.withheld = merged(touches.withheld);
+        touches
+    }
+
+    /// The touch of `token`, and the first later token that may have another. `None` while that is undecided.
+    pub fn at(&self, token: u64) -> Option<(Option<Touch>, u64)> {
+        let next = self.withheld.get(self.withheld.partition_point(|tokens| tokens.end <= token));
+        let next = next.cloned().unwrap_or(u64::MAX..u64::MAX);
+        if next.contains(&token) {
+            return Some((Some(Touch::Withheld), next.end));
+        }
+        let end = next.start.min(self.undecided);
+        (token < end).then(|| match token < self.through_state {
+            true => (None, end.min(self.through_state)),
+            false => (Some(Touch::ThroughState), end),
+        })
+    }
+}
+
+/// The tokens that a loss has replaced by zeros, with their streams in `graph`.
+fn lost_names(view: &View, run: &ResolvedRun, graph: &Graph, loss: &Loss) -> Vec<(StreamId, Range<u64>)> {
+    let input = loss.blocks.stretches().map(|(source, frames)| {
+        let entry = &view.sources[source];
+        (graph.inputs[entry.input].stream, frames_name(&run.graph, entry, frames).tokens)
+    });
+    let carry = loss.restart.iter().flat_map(|&at| graph.carry(&graph.front(at, &run.bounds.ends)));
+    input.chain(carry.map(|Name { stream, tokens, .. }| (stream, tokens))).collect()
+}
+
+/// The tokens of one stream that depend on those that were replaced.
+#[derive(Clone)]
+struct Reach {
+    /// By a path with no state on it.
+    direct: Vec<Range<u64>>,
+    /// All from this one on.
+    through_state: u64,
+}
+
+fn reach(graph: &Graph, replaced: Vec<(StreamId, Range<u64>)>) -> Numbered<Reach> {
+    let mut streams = graph.streams.filled(Reach { direct: Vec::new(), through_state: u64::MAX });
+    for (stream, tokens) in replaced {
+        match graph[stream].writer {
+            Writer::State(_) => streams[stream.0].through_state = tokens.start,
+            Writer::Input(_) | Writer::Stage(_) => streams[stream.0].direct.push(tokens),
+        }
+    }
+    // Only a loop takes a second pass, and it passes on nothing but the first token that is touched.
+    loop {
+        let mut has_lowered = false;
+        for stage in graph.stages.iter() {
+            let (mut direct, mut first) = (Vec::new(), u64::MAX);
+            for read in stage.all_reads() {
+                let Reach { direct: tokens, through_state } = &streams[read.stream.0];
+                direct.extend(tokens.iter().map(|tokens| firings_that_see(read, tokens)));
+                if *through_state < u64::MAX {
+                    first = first.min(read.firings_given(*through_state));
+                }
+            }
+            direct = merged(direct);
+            first = stage.state.map_or(first, |state| first.min(streams[state.0].through_state));
+            if stage.state.is_some() || stage.on_loop.is_some() {
+                first = direct.drain(..).fold(first, |first, firings| first.min(firings.start));
+            }
+            for write in &stage.writes {
+                let (reach, token) = (&mut streams[write.stream.0], |it: u64| it.saturating_mul(write.push));
+                reach.direct.extend(direct.iter().map(|firings| token(firings.start)..token(firings.end)));
+                has_lowered |= stage.on_loop.is_some() && token(first) < reach.through_state;
+                reach.through_state = reach.through_state.min(token(first));
+            }
+        }
+        if !has_lowered {
+            return streams;
+        }
+    }
+}
+
+fn firings_that_see(read: &Read, tokens: &Range<u64>) -> Range<u64> {
+    let (first, end) = (read.firings_given(tokens.start), tokens.end.saturating_add(read.delay));
+    let is_beyond = |firing| read.first_item(firing) >= end;
+    let bits = (0..u64::BITS - 1).rev().map(|bit| 1 << bit);
+    // The last firing that begins before their end, by halving. No firing that sees them lies further on than this.
+    let most = end.saturating_mul(read.firings_per_pop());
+    let last =
+        bits.fold(0, |last, bit| if last + bit > most || is_beyond(last + bit) { last } else { last + bit });
+    first..if is_beyond(0) { 0 } else { last + 1 }
+}
+
+/// In order and apart, with none that is empty.
+fn merged(mut ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
+    ranges.retain(|range| !range.is_empty());
+    ranges.sort_by_key(|range| range.start);
+    ranges.dedup_by(|next, last| {
+        let touches = next.start <= last.end;
+        last.end = if touches { last.end.max(next.end) } else { last.end };
+        touches
+    });
+    ranges
+}

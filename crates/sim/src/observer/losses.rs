@@ -1,0 +1,181 @@
+//! The promises about input that has lost both its copies.
+//!
+//! No more is given up than is gone. A name still has one value, nothing that was made from zeros comes unmarked, and
+//! no token is withheld without cause.
+
+use std::ops::Range;
+
+use retune_graph::{Name, Part, Position, StreamId};
+use retune_protocol::block::Key;
+use retune_protocol::view::View;
+use retune_protocol::{Delivery, Touch};
+use retune_reference::{Loss, LossyInterpreter};
+
+use super::{Observer, Promise, Record};
+use crate::world::Disk;
+
+/// What became of lost input in some simulations.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct LossTally {
+    /// The times that `status` told of missing input, and those when that was kept only for dumps.
+    pub missing_in_status: u64,
+    pub only_kept_in_status: u64,
+    /// Commits that gave input up, those that had state begin again, and those while two plans were in force.
+    pub given_up: u64,
+    pub restarts: u64,
+    pub in_switches: u64,
+    /// Blocks that were given up although the controller had not heard of their acknowledgement.
+    pub unreported_blocks: u64,
+    /// Tokens that consumers took: withheld, and through state that had taken in zeros.
+    pub withheld: u64,
+    pub through_state: u64,
+    /// Withheld tokens of which some consumer had had the real value.
+    pub withheld_after_delivery: u64,
+}
+
+impl LossTally {
+    pub(crate) fn add(&mut self, other: &LossTally) {
+        self.missing_in_status += other.missing_in_status;
+        self.only_kept_in_status += other.only_kept_in_status;
+        self.given_up += other.given_up;
+        self.restarts += other.restarts;
+        self.in_switches += other.in_switches;
+        self.unreported_blocks += other.unreported_blocks;
+        self.withheld += other.withheld;
+        self.through_state += other.through_state;
+        self.withheld_after_delivery += other.withheld_after_delivery;
+    }
+}
+
+impl Observer {
+    /// Nothing may be given up of which a node in service has an acknowledged copy, or that is kept only for dumps.
+    pub fn losses_committed(&mut self, view: &View, disks: &[Disk], tally: &mut LossTally) {
+        let Some(record) = self.runs.iter_mut().find(|record| Some(record.id) == view.run_id()) else {
+            return;
+        };
+        let mut needless = None;
+        for loss in &view.losses.given_up[record.losses.len()..] {
+            let mut zeros = Vec::new();
+            for (source, frames) in loss.blocks.stretches() {
+                let (entry, plans) = (&view.sources[source], &record.workload.feeds);
+                let feed = plans.iter().position(|it| (it.input, &it.range) == (entry.input, &entry.range));
+                let feed = feed.expect("every source is a feed");
+                let tokens = record.frame_start(feed, frames.start)..record.frame_start(feed, frames.end);
+                let (graph, name) = (&record.graph, record.name(feed, tokens.clone()));
+                let needed = graph.first_needed(&graph.front(loss.floor, &graph.open_ends()));
+                let first =
+                    graph.inputs.iter().map(|it| graph.position_of(it.stream, needed[it.stream.0])).min();
+                if first.is_some_and(|first| frames.start < first.0 / graph.frame) {
+                    needless = Some(format!(
+                        "{frames:?} of source {feed} were given up, although no output needs them"
+                    ));
+                }
+                zeros.push(name);
+                record.feeds[feed].lost.push(tokens);
+                for frame in frames {
+                    let (start, end) = (record.frame_start(feed, frame), record.frame_start(feed, frame + 1));
+                    let known =
+                        entry.acknowledged.max(record.graph.input_before(entry.input, view.marks.ingested));
+                    tally.unreported_blocks +=
+                        u64::from(known <= start && start < record.feeds[feed].acknowledged);
+                    let len = (end - start) as usize * record.token_bytes(feed);
+                    let has_it = |&node: &usize| {
+                        let (image, key) = (&disks[node].image, Key::Input { frame, source });
+                        let mut labels = image
+                            .blocks
+                            .keys()
+                            .filter(|it| (it.run, it.key, it.len) == (record.id, key, len));
+                        view.roster.find(&format!("n{node}")).is_some_and(|id| view.roster.serves(id))
+                            && labels.any(|label| image.read(label).is_some())
+                    };
+                    let holder = (0..disks.len()).find(has_it).filter(|_| end <= known);
+                    needless = needless.or(holder.map(|node| {
+                        format!("frame {frame} of source {feed} was given up, although n{node} has it")
+                    }));
+                }
+            }
+            tally.given_up += 1;
+            tally.restarts += u64::from(loss.restart.is_some());
+            tally.in_switches += u64::from(view.plans.log.len() > 1 || view.plans.proposed.is_some());
+            record.losses.push(Loss { zeros, restart: loss.restart, from: Position(u64::MAX) });
+        }
+        for (ours, theirs) in record.losses.iter_mut().zip(&view.losses.given_up) {
+            ours.from = theirs.exposed_until.unwrap_or(ours.from);
+        }
+        needless.into_iter().for_each(|what| self.violate(Promise::NothingDiscarded, what));
+    }
+}
+
+impl Record {
+    /// The one value that each output's tokens may have, given the losses that were committed.
+    pub(super) fn outputs_with_losses(&self) -> Vec<Vec<u8>> {
+        let (graph, inputs) = (&self.graph, self.accepted());
+        let lengths = graph
+            .inputs
+            .iter()
+            .zip(&inputs)
+            .map(|(input, it)| (it.len() / graph[input.stream].shape.bytes()) as u64);
+        let mut interpreter =
+            LossyInterpreter::new(graph, &self.tables, &self.losses, &Vec::from_iter(lengths));
+        inputs.into_iter().enumerate().for_each(|(input, bytes)| interpreter.feed(input, bytes));
+        interpreter.run().expect("random programs do not fail")
+    }
+
+    /// What is wrong with a delivery of a run that has lost input. `real` and `lossy` are the whole output, without the
+    /// losses and with them.
+    pub(super) fn misjudged(
+        &self,
+        name: &Name,
+        delivery: &Delivery,
+        [real, lossy]: [&Part; 2],
+    ) -> Option<&'static str> {
+        match delivery.touch {
+            Some(Touch::Withheld) if delivery.bytes.iter().any(|&byte| byte != 0) => {
+                Some("withheld, but not zeros")
+            }
+            Some(Touch::Withheld) => {
+                let has_cause =
+                    |token| self.losses.iter().any(|loss| self.may_withhold(loss, name.stream, token));
+                (!name.tokens.clone().all(has_cause)).then_some("withheld with no cause")
+            }
+            None if real.extract(name).bytes != delivery.bytes => {
+                Some("unmarked, but not from the real samples")
+            }
+            _ => (lossy.extract(name).bytes != delivery.bytes).then_some("a second value"),
+        }
+    }
+
+    /// Whether a token lies among the inputs that were lost, or else before the state that came of them is known to be new.
+    fn may_withhold(&self, loss: &Loss, stream: StreamId, token: u64) -> bool {
+        let (graph, position) = (&self.graph, self.graph.position_of(stream, token));
+        let first_needed = graph.first_needed(&graph.front(position, &graph.open_ends()));
+        let is_after = |lost: &Name| graph.position_of(lost.stream, lost.tokens.start) <= position;
+        match graph.is_sequential() {
+            true => loss.restart.is_some_and(|at| at <= position) || loss.zeros.iter().any(is_after),
+            false => {
+                loss.zeros.iter().any(|lost| is_after(lost) && first_needed[lost.stream.0] < lost.tokens.end)
+            }
+        }
+    }
+
+    pub(super) fn count_touch(&self, output: usize, delivery: &Delivery, tally: &mut LossTally) {
+        let reads =
+            self.workload.readings.iter().zip(&self.readings).filter(|(plan, _)| plan.output == output);
+        let mut real = reads.flat_map(|(_, read)| &read.deliveries).filter(|it| it.touch.is_none());
+        match delivery.touch {
+            Some(Touch::Withheld) => {
+                tally.withheld += delivery.count;
+                let was_delivered = real.any(|it| (it.first..it.first + it.count).contains(&delivery.first));
+                tally.withheld_after_delivery += u64::from(was_delivered);
+            }
+            Some(Touch::ThroughState) => tally.through_state += delivery.count,
+            None => {}
+        }
+    }
+
+    /// The stretches of `tokens` that have not been given up.
+    pub(super) fn unlost(&self, feed: usize, tokens: Range<u64>) -> Vec<Range<u64>> {
+        let kept = Vec::from_iter(tokens.filter(|&token| !self.feeds[feed].is_lost(token)));
+        kept.chunk_by(|a, b| a + 1 == *b).map(|all| all[0]..all[all.len() - 1] + 1).collect()
+    }
+}

@@ -1,0 +1,132 @@
+//! Both copies of some input are lost, and the same run goes on without it.
+
+use std::time::Duration;
+
+use retune_sim::scenario::{Step, When};
+use retune_sim::{Absence, Fault, Return, Scenario, Target};
+
+use crate::holds;
+
+const GONE: Absence = Absence::Crashed(Return::Never);
+const REPLACED: Absence = Absence::Crashed(Return::Empty);
+/// Those that come back with their blocks, after these have been given up.
+const RETURNING: [Absence; 3] = [Absence::Crashed(Return::Intact), Absence::Paused, Absence::CutOff];
+
+fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+fn lose(count: usize, absence: Absence) -> Fault {
+    Fault::LoseHolders { count, absence, duration: ms(if absence == REPLACED { 700 } else { 9000 }) }
+}
+
+/// Six nodes take input for 8 s. Odd seeds have state. In half of the seeds the operator gives the input up.
+fn script(seed: u64, faults: &[(u64, Fault)]) -> Scenario {
+    let mut scenario = Scenario::without_faults(seed, Some(6), false);
+    scenario.programs.truncate(1);
+    let workload = &mut scenario.programs[0];
+    workload.lengthen(100, ms(80));
+    (workload.cost, workload.give_up_after) = (ms(10), (seed / 2).is_multiple_of(2).then(|| ms(1000)));
+    // Two readers of one output, so that one can have had what the other lacks.
+    workload.readings.insert(0, workload.readings[0].clone());
+    let faults = faults.iter().map(|&(at, fault)| (When::After(ms(at)), fault));
+    let (has_homes, trusts_sources) = ((seed / 4).is_multiple_of(2), !seed.is_multiple_of(3));
+    let roomy = Scenario::without_faults(seed, Some(6), true);
+    Scenario {
+        faults: faults.collect(),
+        neighbours: 1,
+        has_homes,
+        trusts_sources,
+        memory_bytes: roomy.memory_bytes,
+        disk_bytes: roomy.disk_bytes,
+        ..scenario
+    }
+}
+
+fn seeds(count: u64) -> std::ops::Range<u64> {
+    0..std::env::var("LOST_SEEDS").map_or(count, |count| count.parse().expect("it is a number"))
+}
+
+const ONE_READER_TRAILS: (u64, Fault) = (1000, Fault::StopReading(0, Duration::from_secs(5)));
+
+/// `cargo xtask plant` runs this one.
+#[test]
+fn a_run_outlives_two_or_three_lost_nodes_and_no_name_gets_a_second_value() {
+    let tally = holds(seeds(48), |seed| {
+        let absence = [GONE, REPLACED][seed as usize / 8 % 2];
+        script(seed, &[ONE_READER_TRAILS, (3000, lose(2 + seed as usize / 16 % 2, absence))])
+    });
+    let losses = tally.losses;
+    assert!(losses.missing_in_status > 0 && losses.given_up >= 40);
+    assert!(losses.withheld_after_delivery > 0 && losses.through_state > 0);
+}
+
+/// `cargo xtask plant` runs this one.
+#[test]
+fn a_run_outlives_holders_that_come_back_after_their_input_was_given_up() {
+    let tally = holds(seeds(24), |seed| {
+        let trails = (1000, Fault::StopReading(0, ms(12_000)));
+        script(seed, &[trails, (3000, lose(2, RETURNING[seed as usize / 2 % 3]))])
+    });
+    assert!(tally.losses.given_up >= 12);
+}
+
+/// `cargo xtask plant` runs this one.
+#[test]
+fn a_run_outlives_a_source_that_dies_with_the_nodes_and_is_followed_by_other_bytes() {
+    let tally = holds(seeds(24), |seed| {
+        let unheard = (2500, Fault::Unheard(Target::Source(0), ms(1000)));
+        let other_bytes = Fault::RestartSource { feed: 0, contradicts: true, zombie: None };
+        script(seed, &[ONE_READER_TRAILS, unheard, (3000, lose(2, GONE)), (3000, other_bytes)])
+    });
+    assert!(tally.losses.unreported_blocks > 0);
+}
+
+/// `cargo xtask plant` runs this one.
+#[test]
+fn a_run_outlives_the_loss_of_its_snapshot() {
+    let tally = holds(seeds(16), |seed| {
+        let savers = Fault::LoseSavers([GONE, REPLACED, RETURNING[0]][seed as usize % 3], ms(5000));
+        let mut scenario = script(2 * seed + 1, &[(5000, Fault::StopReading(0, ms(6000))), (6000, savers)]);
+        scenario.programs[0].lengthen(160, ms(60));
+        scenario
+    });
+    assert!(tally.losses.restarts >= 8);
+}
+
+#[test]
+fn a_run_outlives_a_second_loss_during_repair_and_a_third_during_the_giving_up() {
+    let tally = holds(seeds(24), |seed| {
+        let third = 4500 + 100 * (seed % 12);
+        let faults = [(3000, lose(1, GONE)), (3900, lose(1, REPLACED)), (third, lose(2, REPLACED))];
+        let leader = (third + 300, Fault::Depose);
+        script(seed, &[&[ONE_READER_TRAILS, leader], &faults[..]].concat())
+    });
+    assert!(tally.losses.given_up >= 24);
+}
+
+#[test]
+fn a_run_outlives_two_nodes_that_are_lost_in_each_step_of_a_switch() {
+    let tally = holds(seeds(24), |seed| {
+        let step = [Step::Requested, Step::Proposed, Step::Committed][seed as usize / 2 % 3];
+        let mut scenario = script(seed, &[ONE_READER_TRAILS]);
+        scenario.programs[0].switches = vec![ms(2500), ms(4000)];
+        scenario.faults.push((When::Switch(step, 0), lose(2, [GONE, REPLACED][seed as usize / 6 % 2])));
+        scenario
+    });
+    assert!(tally.losses.in_switches > 0);
+}
+
+#[test]
+fn input_that_is_kept_only_for_dumps_stops_no_source() {
+    let tally = holds(seeds(12), |seed| {
+        // Between two frames, when all output has been confirmed. Even seeds have no state.
+        let restart = Fault::RestartSource { feed: 0, contradicts: false, zombie: None };
+        let mut scenario = script(2 * seed, &[(7500, lose(2, REPLACED)), (9000, restart)]);
+        let workload = &mut scenario.programs[0];
+        workload.lengthen(16, ms(1000));
+        workload.keep = ms(60_000);
+        scenario
+    });
+    assert!(tally.losses.only_kept_in_status > 0);
+}

@@ -1,0 +1,56 @@
+# A run outlives lost input
+
+2027-01-10. Input that has lost both its copies is found by a survey, and given up in one commit. Nodes then compute from zeros.
+Readers are never given a token that may once have had another value: it is withheld.
+
+## The problem
+
+Two nodes that went together stopped the run for good. `status` hid the loss once they had been replaced (C129), `dump` hung (C128), and even input that was kept only for dumps
+had every later source refused (C126). The only way on was `stop --discard-unread`.
+
+[Fills](absent-sources.md) look like the cure, but they cover only tokens that nobody can have computed from. Lost tokens were acknowledged. A reader may have their outputs, nodes may have cached them,
+a snapshot may have taken them in, and a holder may come back. With state, every later output depends on them.
+
+## Options
+
+They were weighed on paper.
+
+| | against it |
+|---|---|
+| A filler writes zeros over the gap, and outputs are marked | a reader that restarts, or a second one, gets another value for a token that was delivered |
+| Ask the readers how far they have got, and use zeros only beyond that | a reader that has died cannot say, and viewers are not known |
+| End the outputs, and go on as a replacement | every reader has to subscribe again under a new name |
+| State always begins again after the gap | it needs the same bound on what was delivered, and throws away a baseline that one frame of a few antennas hardly moves |
+| **Zeros inside, and withheld tokens outside** | the other antennas of a lost frame are not used either |
+
+## Why a name cannot get two values
+
+1. **A token that reads lost input with no state between is withheld for ever.** Its only value is the real one, so it does not matter who has had it, or when a holder returns. This needs no bound and no timing.
+2. **Old and new values never meet.** The commit sets `last_expulsion`, as an expulsion does. Nodes and readers drop what they have computed or buffered, a node refuses a request from an older view, and it parks one from a newer.
+   Every node answers with zeros for the block, even one that has it. The loss's version is added to the names of all snapshots beyond the floor.
+3. **Tokens from state are withheld as far as real input can have been used.** A second commit records that position, and readers of state wait for it. Each live node says how far it has served input.
+   A process that has gone served only blocks that it had. Their other copies were on nodes that noted their newest frame when they saw it go, or else are lost and so within the stretch.
+   Beyond that position nobody has had a value, so the one from zeros is the first.
+4. **The reference can say what the bits are.** Before each loss's position they are those of the run without it, and from there on those of the run with its zeros. That fails if the snapshot at the floor
+   has taken in a frame that is lost and still needed, since no input gives bits that come of both. State then begins again from zeros at the floor, which also covers a lost snapshot.
+
+The bound in 3 is wide behind a backlog, where the dead nodes held frames up to its end. Nodes' reports of how far state has got would be tight, but a dead node's last report is old, and a stand-in may have been further than the owner.
+Going by the deals would be tight too, but they are only advice. We found no tighter bound that holds without a timeout.
+
+The one guess that is left concerns a source that dies with both holders. Its last acknowledgements may be known to nobody, and [no rule is safe and always goes on](forgotten-nodes.md).
+Its gaps are given up, and the next frames that were dealt to a lost node. Giving up all that the other sources had reached would be safer, but would discard the unsent half of a file whose feed had merely stopped early.
+
+## Finding it
+
+The inventory poll looks only beyond what is acknowledged, and joins stretches once there are 4,096. So a survey is a question of its own, with a bit for each block and 2^18 bits to a page.
+It runs only while the view lists suspects. They are committed before their doubts can be cleared, so neither a replaced node nor a new leader hides the loss.
+A block that repair moves can escape one survey, so it takes two. A wrong finding would cost output, but could not give a wrong value.
+
+## What went wrong on the way
+
+- The first rule for a dead source's last frames read the deals from the leader's resolved view, which has none. The simulator showed it in 15 of 24 seeds, as a successor that found fewer tokens than were acknowledged.
+
+## Not done
+
+A source forgets a block once it is acknowledged, so it can restore only the frame that it has open. If it kept blocks until the floor passed them, a live run would seldom lose anything.
+That costs each source the memory of the whole delay, and was not measured.
