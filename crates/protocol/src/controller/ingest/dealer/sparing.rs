@@ -19,7 +19,7 @@ use retune_compiler::NodeId;
 use crate::machine::ms;
 use crate::model::block::SourceId;
 use crate::model::deals::MAX_SPARED;
-use crate::{Nodes, Time};
+use crate::{Nodes, Time, timeline};
 
 /// A source trails if it is twice as late as the median one of its input, and this much more.
 const MARGIN: Duration = ms(100);
@@ -74,6 +74,7 @@ impl Sparing {
         let mut spared = Nodes::from_iter(self.spells.iter().filter(|it| now < it.1.until).map(|it| *it.0));
         spared.sort_by_key(|node| Reverse(self.spells[node].until));
         spared.truncate((nodes / NODES_PER_SPARED).min(MAX_SPARED));
+        timeline::sparing(self.lateness.values(), &spared);
         spared
     }
 
