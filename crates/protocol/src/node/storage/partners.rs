@@ -11,7 +11,7 @@ use crate::model::block::{Holder, Item, Key, Label, Receipt, Refusal};
 use crate::model::frames::block_name;
 use crate::node::Context;
 use crate::wire::message::Release;
-use crate::{Link, Message, SignedReceipt};
+use crate::{Link, Message, Secret, SignedReceipt};
 
 impl Storage {
     /// Whether to take the word of whoever signed `receipt`.
@@ -84,6 +84,46 @@ impl Storage {
     pub(super) fn refused(&mut self, cx: &mut Context, node: NodeId, label: Label) {
         self.repair.refused(cx.agent.now, node, label.key);
         self.relay_refused(cx, node, label);
+    }
+
+    /// A source may have only its own blocks relayed, once to each of their runners, and only while they lack a second copy.
+    pub(super) fn relay(&mut self, cx: &Context, from: Link, label: Label, secret: Secret, to: NodeId) {
+        let Key::Input { frame, .. } = label.key else { return };
+        let item = self.block_index.latest(label.key);
+        if item.is_some_and(|item| item.label == label && item.replicated < label.len)
+            && self.is_opener(cx, label, secret)
+            && Some(to) != cx.agent.me
+            && cx.agent.resolved.runners(frame).contains(&to)
+            && self.relays.begin(label.key, from, to)
+            && self.block_index.holds(label)
+        {
+            self.send_relay(label.key);
+        }
+    }
+
+    /// Passes a block that is synced on, if its source has asked for that.
+    pub(super) fn send_relay(&mut self, key: Key) {
+        if let Some(to) = self.relays.destination(key) {
+            self.repair.sender.queue_relay(key, to);
+        }
+    }
+
+    /// `node` has stored a copy that we sent. Returns whether that was a relay of this very block, which is then settled.
+    fn end_relay(&mut self, cx: &mut Context, node: NodeId, label: Label, theirs: SignedReceipt) -> bool {
+        let Some(source) = self.relays.end(label.key) else { return false };
+        cx.agent.send(source, Message::Relayed { label, receipt: Ok(theirs) });
+        let Some(ours) = cx.receipt().filter(|_| self.block_index.holds(label)) else { return false };
+        let receipts = [self.receipt_key.sign(label, ours), theirs];
+        cx.agent.send(Link::Node(node), Message::Acknowledged { label, receipts });
+        self.acknowledged(cx, Link::Node(node), label, receipts);
+        true
+    }
+
+    /// The source then offers the block itself.
+    fn relay_refused(&self, cx: &mut Context, node: NodeId, label: Label) {
+        if let Some(source) = self.relays.asker(label.key, node) {
+            cx.agent.send(source, Message::Relayed { label, receipt: Err(node) });
+        }
     }
 
     pub(super) fn compare(&mut self, cx: &mut Context, from: Link, items: Vec<Item>, theirs: Receipt) {

@@ -7,10 +7,8 @@ use std::collections::BTreeMap;
 
 use retune_compiler::NodeId;
 
-use super::Storage;
-use crate::model::block::{Key, Label};
-use crate::node::Context;
-use crate::{Link, Message, Nodes, Secret, SignedReceipt};
+use crate::model::block::Key;
+use crate::{Link, Nodes};
 
 /// The source that waits for each block's second receipt, and the nodes that it has named for that, in order. Only
 /// blocks that this node holds or has begun to write have an entry.
@@ -19,7 +17,7 @@ pub(super) struct Relays(BTreeMap<Key, (Link, Nodes)>);
 
 impl Relays {
     /// Returns false if that node has been named already.
-    fn begin(&mut self, key: Key, source: Link, to: NodeId) -> bool {
+    pub fn begin(&mut self, key: Key, source: Link, to: NodeId) -> bool {
         let (link, named) = self.0.entry(key).or_insert((source, Nodes::new()));
         let is_new = !named.contains(&to);
         named.extend(is_new.then_some(to));
@@ -27,55 +25,21 @@ impl Relays {
         is_new
     }
 
+    pub fn destination(&self, key: Key) -> Option<NodeId> {
+        self.0.get(&key)?.1.last().copied()
+    }
+
+    /// The source that has asked for a copy on `to`, if one has.
+    pub fn asker(&self, key: Key, to: NodeId) -> Option<Link> {
+        self.0.get(&key).filter(|(_, named)| named.contains(&to)).map(|&(source, _)| source)
+    }
+
+    /// Returns the source that waits for the receipt, if one does.
+    pub fn end(&mut self, key: Key) -> Option<Link> {
+        self.0.remove(&key).map(|(source, _)| source)
+    }
+
     pub fn forget_before(&mut self, frame: u64) {
         self.0 = self.0.split_off(&Key::Input { frame, source: 0 });
-    }
-}
-
-impl Storage {
-    /// A source may have only its own blocks relayed, once to each of their runners, and only while they lack a second copy.
-    pub(super) fn relay(&mut self, cx: &Context, from: Link, label: Label, secret: Secret, to: NodeId) {
-        let Key::Input { frame, .. } = label.key else { return };
-        let item = self.block_index.latest(label.key);
-        if item.is_some_and(|item| item.label == label && item.replicated < label.len)
-            && self.is_opener(cx, label, secret)
-            && Some(to) != cx.agent.me
-            && cx.agent.resolved.runners(frame).contains(&to)
-            && self.relays.begin(label.key, from, to)
-            && self.block_index.holds(label)
-        {
-            self.send_relay(label.key);
-        }
-    }
-
-    /// Passes a block that is synced on, if its source has asked for that.
-    pub(super) fn send_relay(&mut self, key: Key) {
-        if let Some(&to) = self.relays.0.get(&key).and_then(|(_, named)| named.last()) {
-            self.repair.sender.queue_relay(key, to);
-        }
-    }
-
-    /// `node` has stored a copy that we sent. Returns whether that was a relay of this very block, which is then settled.
-    pub(super) fn end_relay(
-        &mut self,
-        cx: &mut Context,
-        node: NodeId,
-        label: Label,
-        theirs: SignedReceipt,
-    ) -> bool {
-        let Some((source, _)) = self.relays.0.remove(&label.key) else { return false };
-        cx.agent.send(source, Message::Relayed { label, receipt: Ok(theirs) });
-        let Some(ours) = cx.receipt().filter(|_| self.block_index.holds(label)) else { return false };
-        let receipts = [self.receipt_key.sign(label, ours), theirs];
-        cx.agent.send(Link::Node(node), Message::Acknowledged { label, receipts });
-        self.acknowledged(cx, Link::Node(node), label, receipts);
-        true
-    }
-
-    /// The source then offers the block itself.
-    pub(super) fn relay_refused(&self, cx: &mut Context, node: NodeId, label: Label) {
-        if let Some(&(source, _)) = self.relays.0.get(&label.key).filter(|(_, named)| named.contains(&node)) {
-            cx.agent.send(source, Message::Relayed { label, receipt: Err(node) });
-        }
     }
 }
