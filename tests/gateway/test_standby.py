@@ -4,8 +4,10 @@ import os
 import signal
 import socket
 import threading
+import time
 
 import numpy as np
+import pytest
 from array_site import ANTENNAS, CHANNELS, wait_for
 from digitisers import Array, Gateway
 from live_outputs import check, read_outputs
@@ -50,6 +52,27 @@ def start(site, **settings):
     array = Array(splitter.address, rate=100_000)
     site.await_progress()
     return first, second, splitter, array, readers
+
+
+def test_a_standby_takes_the_turn_when_asked_with_no_scan_and_no_loss(site):
+    first, second, _splitter, array, readers = start(site)
+    for old, new in [(first, second), (second, first), (first, second)]:
+        new.process.send_signal(signal.SIGUSR1)
+        new.await_role("active")
+        old.await_role("standby")
+        site.await_progress()
+    # On a busy machine a move may miss its edge, and then becomes a takeover.
+    assert site.status()["run"]["sources"][0]["incarnation"] < 4, "every move began a new incarnation"
+    finish(site, array, readers, [first, second])
+
+
+@pytest.mark.parametrize("victim", [0, 1], ids=["old", "new"])
+def test_no_heap_is_lost_if_either_gateway_is_killed_before_the_edge_of_a_move(site, victim):
+    *gateways, _splitter, array, readers = start(site)
+    gateways[1].process.send_signal(signal.SIGUSR1)
+    time.sleep(0.15)
+    gateways.pop(victim).process.kill()
+    finish(site, array, readers, gateways)
 
 
 def test_no_heap_is_lost_when_the_active_gateway_is_paused_deafened_stopped_or_killed(site):
@@ -102,3 +125,23 @@ def test_the_standby_fills_the_gaps_that_the_active_gateway_left(site):
         splitter.outlets, heard_from = [active, standby], array.sent + array.rate // 2
         wait_for("the new standby to be of use", lambda first=heard_from: site.mark("ingested") > first)
     raise AssertionError("no gateway ever left a gap")
+
+
+def test_the_leader_moves_a_late_slice_to_its_standby(site):
+    """A dead antenna makes the first slice's frames wait, so it trails the other."""
+    site.submit("live", "--keep 600", sample_rate=100_000)
+    first, other, second = (
+        Gateway(site, f"{OPTIONS} --origin 0 --placed --host {host} --slice antenna={antennas}")
+        for host, antennas in [("a", "0..4"), ("b", "4..8"), ("c", "0..4")]
+    )
+    splitter, readers = Splitter(first, second), read_outputs(site)
+    array = Array({splitter.address: range(3), other.address: range(4, 8)}, rate=100_000)
+    second.await_role("active")
+    first.await_role("standby")
+    site.await_progress()
+    sent = array.stop()
+    for gateway in (first, other, second):
+        gateway.counts()
+    flags = np.ones((len(sent) // CHANNELS, ANTENNAS), np.uint8)
+    flags[:, 3] = 0
+    check(site, readers, sent, flags)

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use retune_protocol::Source as StateMachine;
+use retune_protocol::supply::{OrderId, Sending};
 
 use crate::driver::Driver;
 use crate::packers::Room;
@@ -34,6 +35,11 @@ impl Receipts {
     /// Every token before this is safe.
     pub fn acknowledged(&self) -> u64 {
         self.0.look(StateMachine::acknowledged)
+    }
+
+    /// See [`StateMachine::sending`].
+    pub(crate) fn sending(&self, order: OrderId) -> Option<Sending> {
+        self.0.look(|source| source.sending(order))
     }
 
     /// The first token of the source's successor, once it has one.

@@ -13,6 +13,7 @@ use crate::mark::Mark;
 use crate::origin::UnknownOrigin;
 use crate::stamp::Sighting;
 use crate::takeover::{Observation, Takeover};
+use crate::turn::{MOVE_LEAD, Turn};
 use crate::window::Window;
 use crate::wraps::{Anchor, Wraps};
 use crate::{
@@ -74,6 +75,9 @@ pub struct Gateway {
     /// The end of what predecessors had stored when it last became active. Their gaps must be closed.
     adopted: u64,
     role: Role,
+    turn: Option<Turn>,
+    /// Where its successor begins. It is `u64::MAX` while there is none.
+    end_of_turn: u64,
     takeover: Takeover,
     ending: Ending,
     /// Whether the controller says that the stream has been closed.
@@ -99,6 +103,8 @@ impl Gateway {
             asked: None,
             adopted: 0,
             role: Role::Standby,
+            turn: None,
+            end_of_turn: u64::MAX,
             takeover: Takeover::new(settings.wait),
             ending: Ending::new(&settings),
             has_stream_ended: false,
@@ -262,13 +268,20 @@ impl Gateway {
     pub fn handle_time(&mut self, now: Duration) {
         self.now = self.now.max(now);
         self.expire_unplaced(self.now);
-        let needs_origin = self.needs_origin();
+        let (needs_origin, standby_end) = (self.needs_origin(), self.standby_end());
         let Gateway { now, ref mut intake, ref mut window, .. } = *self;
         intake.handle_time(window, now);
         self.stored.advance(now);
         self.mark.advance_up_to(now, self.asked.as_ref().map_or(u64::MAX, Asked::position));
-        if !matches!(self.role, Role::Active { .. }) {
-            window.release(if window.is_crowded() { self.stored.position() } else { self.stored.due() });
+        if let Some(end) = standby_end {
+            window.release(end.min(if window.is_crowded() {
+                self.stored.position()
+            } else {
+                self.stored.due()
+            }));
+        }
+        if let Some(turn) = self.turn.as_ref().filter(|turn| window.floor() >= turn.edge) {
+            window.acknowledge(turn.acknowledged);
         }
         if !self.ending.is_listening() {
             return;
@@ -281,7 +294,7 @@ impl Gateway {
         }
         let due = self.settings.sample_rate.map(|_| intake.clock().position(now + self.settings.tolerance()));
         let furthest = window.placed().min(due.unwrap_or(u64::MAX));
-        if let Some(mut cut) = self.ending.advance(now, furthest, matches!(self.role, Role::Active { .. })) {
+        if let Some(mut cut) = self.ending.advance(now, furthest, standby_end.is_none()) {
             if self.ending.closes_stream() && !intake.clock().is_set() {
                 intake.believe_all(window, now);
                 cut = window.placed();
@@ -289,6 +302,11 @@ impl Gateway {
             self.mark.rest_at(cut);
             self.mark.raise(now, self.adopted);
         }
+    }
+
+    /// The end of the positions that other gateways send, for which this one only stands by.
+    fn standby_end(&self) -> Option<u64> {
+        if matches!(self.role, Role::Active { .. }) { Some(self.turn.as_ref()?.edge) } else { Some(u64::MAX) }
     }
 
     /// Tells the gateway to hand over what it has and finish. The stream stays open for its successor.
@@ -319,6 +337,15 @@ impl Gateway {
         {
             self.role = Role::TakingOver;
         }
+        if let Some((turn, progress)) = self.turn.take_if(|_| progress.is_some()).zip(progress) {
+            let is_stuck = self.observe(now, progress, reply.is_active_deaf);
+            let is_drained = progress.acknowledged.min(progress.flagged) >= turn.edge;
+            if is_drained && self.floor() >= turn.edge {
+                self.window.acknowledge(turn.acknowledged);
+            } else {
+                self.turn = Some(Turn { is_predecessor_stuck: is_stuck && !is_drained, ..turn });
+            }
+        }
     }
 
     /// Follows the active gateway's progress, and returns whether to take over from it.
@@ -344,18 +371,67 @@ impl Gateway {
         self.window.set_active(true);
         self.window.release(flagged);
         let next = reach.max(self.window.floor()).next_multiple_of(self.settings.stretch);
-        // A predecessor's gaps must close even if nobody sends now. All holes wait afresh, for the standbys.
-        let position = self.mark.position().max(next);
-        self.mark = Mark::new(self.settings.wait, self.window.floor());
-        self.mark.raise(now, position);
+        // A predecessor's gaps must close even if nobody sends now.
+        self.wait_afresh(now, self.mark.position().max(next));
         (self.role, self.adopted) = (Role::Active { next }, next);
+    }
+
+    /// The earliest position from which a standby can take the turn of the active gateway. `None` if it hears too little.
+    pub fn earliest_turn(&self) -> Option<u64> {
+        let (placed, rate) = (self.window.placed(), self.settings.sample_rate.unwrap_or(0.0));
+        let is_fit =
+            self.role == Role::Standby && self.is_listening() && self.ending.signalled_at().is_none();
+        (is_fit && placed >= self.floor().max(1)).then(|| placed + (rate * MOVE_LEAD.as_secs_f64()) as u64)
+    }
+
+    /// Makes the gateway active from `edge` on, where both its sources have taken the turn.
+    pub fn handle_turn(&mut self, now: Duration, edge: u64) {
+        self.window.set_active(true);
+        self.wait_afresh(now, self.mark.position());
+        self.role = Role::Active { next: edge };
+        self.turn = Some(Turn { edge, acknowledged: 0, is_predecessor_stuck: false });
+    }
+
+    /// Notes that a successor sends from `edge` on.
+    pub fn handle_successor(&mut self, edge: u64) {
+        self.end_of_turn = edge;
+    }
+
+    /// Whether its predecessor has yet to drain.
+    pub fn is_preceded(&self) -> bool {
+        self.turn.is_some()
+    }
+
+    /// Whether the caller is to drop the sources and call [`Gateway::handle_deposed`], since the edge may never be reached.
+    pub fn must_give_up_turn(&self) -> bool {
+        self.turn.as_ref().is_some_and(|turn| {
+            let is_unused = self.role == Role::Active { next: turn.edge } && self.floor() < turn.edge;
+            let is_overdue = self.ending.signalled_at().is_some_and(|it| self.now >= it + STANDBY_LINGER);
+            turn.is_predecessor_stuck || is_overdue || (is_unused && !self.is_listening())
+        })
     }
 
     /// Makes the gateway a standby, because it has lost the sources or could not open them.
     pub fn handle_deposed(&mut self) {
-        self.role = Role::Standby;
-        self.window.set_active(false);
+        self.stand_by();
         self.takeover.handle_deposed();
+    }
+
+    /// The same, because it has handed its turn over.
+    pub fn handle_relieved(&mut self) {
+        self.stand_by();
+        self.takeover = Takeover::new(self.settings.wait);
+    }
+
+    fn stand_by(&mut self) {
+        (self.role, self.turn, self.end_of_turn) = (Role::Standby, None, u64::MAX);
+        self.window.set_active(false);
+    }
+
+    /// All holes wait afresh, for the standbys.
+    fn wait_afresh(&mut self, now: Duration, position: u64) {
+        self.mark = Mark::new(self.settings.wait, self.window.floor());
+        self.mark.raise(now, position);
     }
 
     /// The start of `wanted`, if its content is decided. Until it is asked for, stragglers still get in.
@@ -363,12 +439,16 @@ impl Gateway {
     /// `wanted` begins at the source's position. It ends where a predecessor's samples begin again, or at `u64::MAX`.
     pub fn poll_closed(&mut self, wanted: Range<u64>) -> Option<Closed> {
         let Role::Active { next } = &mut self.role else { return None };
+        let wanted = wanted.start..wanted.end.min(self.end_of_turn);
         self.window.close(wanted, &self.mark).inspect(|closed| *next = closed.positions.end.max(*next))
     }
 
     /// Takes the position that this gateway's own source of samples has had acknowledged, also just after opening it.
     pub fn handle_acknowledged(&mut self, position: u64) {
-        if matches!(self.role, Role::Active { .. }) {
+        if let Some(turn) = &mut self.turn {
+            turn.acknowledged = position;
+            self.stored.raise(self.now, position);
+        } else if matches!(self.role, Role::Active { .. }) {
             self.window.acknowledge(position);
         }
     }
@@ -388,11 +468,11 @@ impl Gateway {
 
     /// Takes the active gateway's summary. Answer it with [`poll_supply`](Self::poll_supply).
     pub fn handle_summary(&mut self, summary: &Summary) {
-        if !matches!(self.role, Role::Active { .. }) {
+        if let Some(end) = self.standby_end() {
             if summary.real.iter().any(|it| !it.is_empty()) {
                 self.handle_origin_shown();
             }
-            self.window.handle_summary(summary);
+            self.window.handle_summary(summary, end);
         }
     }
 
@@ -427,10 +507,14 @@ impl Gateway {
             Role::Standby => Phase::Standby,
             Role::TakingOver => Phase::TakingOver,
             Role::Active { next } => {
+                // Once it has got to its successor's edge, only that one can close the stream.
+                let is_at_edge = next >= self.end_of_turn;
                 if self.is_listening()
+                    || (is_at_edge && self.ending.closes_stream())
+                    || self.must_give_up_turn()
                     || !self.mark.is_resting()
-                    || self.floor() < next
-                    || self.window.closable_end(next, &self.mark) > next
+                    || self.floor() < next.min(self.end_of_turn)
+                    || (!is_at_edge && self.window.closable_end(next, &self.mark) > next)
                 {
                     Phase::Active
                 } else {

@@ -42,6 +42,7 @@ mod stamp;
 mod stops;
 mod takeover;
 mod tiling;
+mod turn;
 mod verdict;
 mod votes;
 mod waiting;

@@ -429,11 +429,12 @@ impl Window {
         }
     }
 
-    pub fn handle_summary(&mut self, summary: &Summary) {
+    /// Releases nothing beyond `end`.
+    pub fn handle_summary(&mut self, summary: &Summary, end: u64) {
         for (known, told) in self.real.iter_mut().zip(&summary.real) {
             told.iter().for_each(|range| known.insert(range.clone()));
         }
-        self.release(summary.acknowledged.min(i64::MAX as u64 / self.settings.cell_bytes()));
+        self.release(summary.acknowledged.min(end).min(i64::MAX as u64 / self.settings.cell_bytes()));
     }
 
     /// Takes holes out of the summary until it has a message's worth of samples for them.

@@ -111,6 +111,12 @@ pub struct Gateway {
     // be changed, and that stays silent for --wait when it restarts. See journal/gateway-decoding.md.
     #[arg(long)]
     join_heaps: bool,
+    /// Let the cluster move the slice to a standby that has this option too, when the active gateway stays late
+    // Takes a slice off a machine that is short of processor time. Off because a slice with a dead antenna looks late by
+    // --wait, and would be moved to and fro every few seconds, and because no gain has been measured for gateways.
+    // Turn it on where gateways share their machines with other work. See journal/moving-a-slice.md.
+    #[arg(long)]
+    placed: bool,
     /// The --host of the node on this machine, which keeps the first copy of each block [default: the machine's name]
     #[arg(long)]
     host: Option<String>,
@@ -160,6 +166,7 @@ impl Gateway {
                 salvage: self.salvage,
                 max_salvage_bytes: self.salvage_limit.map(|it| it as u64),
                 joins_heaps: self.join_heaps,
+                is_placed: self.placed,
             };
             let socket = gateway::bind(&client, self.listen, self.interface).into_diagnostic()?;
             let address = socket.local_addr().into_diagnostic()?;
@@ -167,6 +174,7 @@ impl Gateway {
             let gateway = waiting(&client, open).await.into_diagnostic()?;
             let mut interrupt = signal(SignalKind::interrupt()).into_diagnostic()?;
             let mut terminate = signal(SignalKind::terminate()).into_diagnostic()?;
+            let mut summons = signal(SignalKind::user_defined1()).into_diagnostic()?;
             let hangup = (!is_ignored(SignalKind::hangup())).then(|| signal(SignalKind::hangup()));
             let hangup = hangup.transpose().into_diagnostic()?;
             let announce = |role| {
@@ -196,11 +204,18 @@ impl Gateway {
                 }
                 std::future::pending::<Infallible>().await
             };
+            let take_turns = async {
+                while summons.recv().await.is_some() {
+                    monitor.take_turn();
+                }
+                std::future::pending::<Infallible>().await
+            };
             let outcome = tokio::select! {
                 outcome = gateway.run(announce) => outcome,
                 never = keep_reporting(&monitor, self.report) => match never {},
                 never = stop => match never {},
                 never = hang_up => match never {},
+                never = take_turns => match never {},
             };
             report(&monitor.counts());
             outcome.map(drop).into_diagnostic()

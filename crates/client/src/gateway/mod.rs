@@ -18,6 +18,7 @@ pub(crate) mod link;
 mod listener;
 mod merge;
 mod meter;
+mod offer;
 mod options;
 mod placement;
 mod post;
@@ -44,10 +45,11 @@ use self::link::Links;
 use self::listener::Listener;
 pub use self::merge::SalvageMerge;
 use self::meter::Meter;
+use self::offer::Offer;
 pub use self::options::GatewayOptions;
 use self::options::settings;
 use self::placement::Placement;
-use self::post::{Inlets, Post, is_deposed, is_unanswered};
+use self::post::{Inlets, Post, is_deposed, is_handed_over, is_unanswered};
 use self::reporter::Reporter;
 use self::salvager::{SalvageOptions, Salvager};
 pub use self::shared::Monitor;
@@ -133,6 +135,7 @@ impl Gateway {
             epoch,
         });
         let links = Links::open(&client, &options, &layout, &coverage, settings.tiling.lanes()).await?;
+        let offer = Offer::new(&client, &coverage, &options);
         let mut post = Post {
             client,
             names: [input.into(), options.flags.clone()],
@@ -148,6 +151,7 @@ impl Gateway {
             unacknowledged_bytes: options.source_bytes(),
             host: options.host.clone(),
             verdict_store,
+            offer,
         };
         let reporter = Reporter::new(&post, links.contact(), address);
 
@@ -252,29 +256,35 @@ async fn follow_phases(
     mut changed: impl FnMut(Role),
 ) -> Result<()> {
     loop {
-        let phase = shared.until(|machine| Some(machine.phase()).filter(|it| *it != Phase::Standby)).await;
         let term = async {
-            match inlets.take() {
-                Some(inlets) => post.serve(inlets, shared).await,
-                None if phase == Phase::TakingOver => {
-                    let inlets = post.open_inlets().await?;
-                    let role = post.activate(&inlets, shared);
-                    let announce = async {
-                        // Serving reports whatever has gone wrong.
-                        _ = reporter.await_live(Some(shared)).await;
-                        changed(role);
-                    };
-                    tokio::join!(post.serve(inlets, shared), announce).0
-                }
-                None => Ok(()),
-            }
+            let phase = shared.until(|machine| Some(machine.phase()).filter(|it| *it != Phase::Standby));
+            let (phase, turn) = tokio::select! {
+                biased;
+                phase = phase => (phase, None),
+                turn = post.await_turn(shared) => (Phase::TakingOver, turn),
+            };
+            let inlets = match (inlets.take(), turn) {
+                (Some(inlets), _) => return post.serve(inlets, shared).await,
+                (None, Some(inlets)) => inlets,
+                (None, None) if phase == Phase::TakingOver => post.open_inlets().await?,
+                (None, None) => return Ok(()),
+            };
+            let role = post.activate(&inlets, shared);
+            let announce = async {
+                // Serving reports whatever has gone wrong.
+                _ = reporter.await_live(Some(shared)).await;
+                changed(role);
+            };
+            tokio::join!(post.serve(inlets, shared), announce).0
         };
         match term.await {
+            Err(error) if is_handed_over(&error) => shared.change(|machine, _| machine.handle_relieved()),
             // The controller may be back long before the buffer is full.
-            Err(error) if is_deposed(&error) || is_unanswered(&error) => {}
+            Err(error) if is_deposed(&error) || is_unanswered(&error) => {
+                shared.change(|machine, _| machine.handle_deposed())
+            }
             outcome => return outcome,
         }
-        shared.change(|machine, _| machine.handle_deposed());
         let first = shared.lock().machine.floor();
         changed(Role::Standby { first });
     }

@@ -61,6 +61,8 @@ pub struct GatewayOptions {
     pub max_salvage_bytes: Option<u64>,
     /// Whether packets are joined by their heap's number, at the risk of wrong samples.
     pub joins_heaps: bool,
+    /// Whether the leader may move the slice between this gateway and others that say the same, when one is late.
+    pub is_placed: bool,
 }
 
 impl GatewayOptions {

@@ -6,12 +6,14 @@ use std::time::Duration;
 use retune_formats::Packed;
 use retune_gateway::Settings;
 use retune_graph::Graph;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Role;
 use super::coverage::Coverage;
 use super::meter::Meter;
+use super::offer::Offer;
 use super::placement::{Placement, binding};
+use super::shared::Shared;
 use super::verdict_store::VerdictStore;
 use crate::flags::{FlagPair, FlagSink, Unstated};
 use crate::record::{Record, Senders};
@@ -40,6 +42,7 @@ pub(super) struct Post {
     pub host: Option<String>,
     pub verdict_store: Arc<VerdictStore>,
     pub meter: Arc<Meter>,
+    pub offer: Offer,
 }
 
 /// The sources of the two inputs.
@@ -49,6 +52,8 @@ pub(super) struct Inlets {
     pub pair: FlagPair,
     /// For the samples that it has found.
     pub unstated: Unstated,
+    /// Whether they have taken the turn of running sources, which left no gaps.
+    pub is_turn: bool,
 }
 
 impl Post {
@@ -101,19 +106,9 @@ impl Post {
     /// Fences whoever had them.
     pub async fn open_inlets(&self) -> Result<Inlets> {
         self.check_record()?;
-        let open = async |which: usize| {
-            let name = &self.names[which];
-            let options = SourceOptions {
-                slice: self.coverage.slices()[which].clone(),
-                unacknowledged_bytes: Some(self.unacknowledged_bytes),
-                host: self.host.clone(),
-                ..SourceOptions::default()
-            };
-            self.client.unchecked_source(name, options).await
-        };
+        let open = |which: usize| self.client.unchecked_source(&self.names[which], self.options(which));
         let (mut samples, flags) = tokio::try_join!(open(0), open(1))?;
-        let pair = FlagPair::new(&self.client, &self.graph, samples.slice().clone(), flags.slice().input);
-        let (pair, flags) = (pair.expect("the coverage has checked them"), FlagSink::new(flags));
+        let (pair, flags) = (self.pair(&samples, &flags), FlagSink::new(flags));
         if let Err(error) = self.check_found_flags(&pair, &samples, &flags).await {
             // Or else another gateway took over and wrote, between the opening of the two.
             return Err(or_deposed(error, samples.receipts().failure()).await);
@@ -122,7 +117,54 @@ impl Post {
         let may_be_damaged = samples.record().flags.is_some() && samples.record().log.has_unfinished();
         let unstated = if may_be_damaged { Unstated::Missing } else { Unstated::ReadOff };
         self.claim(&mut samples).await?;
-        Ok(Inlets { samples, flags, pair, unstated })
+        Ok(Inlets { samples, flags, pair, unstated, is_turn: false })
+    }
+
+    /// Stands by until it is asked to take the turn of the active gateway, and has got it. `None` if the two sources got
+    /// different edges, so that it must open them anew.
+    pub async fn await_turn(&self, shared: &Shared) -> Option<Inlets> {
+        loop {
+            let earliest = self.offer.await_order(shared).await;
+            match self.take_turn(earliest).await {
+                Ok(inlets) => return inlets,
+                // If either source has moved all the same, the slice stalls, and some gateway takes over.
+                Err(error) => tracing::warn!(%error, "could not take the turn of the active gateway"),
+            }
+        }
+    }
+
+    async fn take_turn(&self, earliest: u64) -> Result<Option<Inlets>> {
+        self.check_record()?;
+        let stretch = self.settings.stretch;
+        let take = |which: usize, earliest: u64| {
+            self.client.open_source(&self.names[which], self.options(which), move |mut machine| {
+                machine.succeed(earliest);
+                machine
+            })
+        };
+        let (mut samples, flags) = tokio::try_join!(take(0, earliest), take(1, earliest.div_ceil(stretch)))?;
+        if samples.position() != flags.position() * stretch {
+            return Ok(None);
+        }
+        self.claim(&mut samples).await?;
+        let (pair, flags) = (self.pair(&samples, &flags), FlagSink::new(flags));
+        Ok(Some(Inlets { samples, flags, pair, unstated: Unstated::ReadOff, is_turn: true }))
+    }
+
+    /// For the source of the samples, or with 1 that of the flags.
+    fn options(&self, which: usize) -> SourceOptions {
+        SourceOptions {
+            slice: self.coverage.slices()[which].clone(),
+            unacknowledged_bytes: Some(self.unacknowledged_bytes),
+            host: self.host.clone(),
+            is_movable: true,
+            ..SourceOptions::default()
+        }
+    }
+
+    fn pair(&self, samples: &Source, flags: &Source) -> FlagPair {
+        FlagPair::new(&self.client, &self.graph, samples.slice().clone(), flags.slice().input)
+            .expect("the coverage has checked them")
     }
 
     /// Only zeros that stood in for an absent gateway may have run ahead of the samples, and no gap may be called real.
@@ -154,10 +196,23 @@ impl Inlets {
 
 pub(super) fn is_deposed(error: &Error) -> bool {
     match error {
-        Error::Failed(Failure::Fenced | Failure::Absent) => true,
+        Error::Failed(Failure::Fenced | Failure::Absent | Failure::HandedOver { .. }) => true,
         Error::OutcomeUnknown(cause) => is_deposed(cause),
         _ => false,
     }
+}
+
+pub(super) fn is_handed_over(error: &Error) -> bool {
+    matches!(error, Error::Failed(Failure::HandedOver { .. }))
+}
+
+/// Puts off the news that the samples are handed over, since the last of their flags are still to be sent.
+pub(super) async fn sparing_flags<T>(outcome: impl Future<Output = Result<T>>) -> Result<T> {
+    let outcome = outcome.await;
+    if outcome.as_ref().is_err_and(is_handed_over) {
+        sleep(DEPOSITION_TIMEOUT).await;
+    }
+    outcome
 }
 
 /// An error may come of having been deposed. If so, that is returned in its place.

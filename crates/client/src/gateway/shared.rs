@@ -28,6 +28,8 @@ pub(super) struct Shared {
     state: Mutex<State>,
     changed: Notify,
     pub abandoned: Notify,
+    /// The operator has asked it to take the turn.
+    pub ordered: Notify,
     epoch: Instant,
 }
 
@@ -60,6 +62,11 @@ impl Monitor {
     /// The gateway hands over all up to the newest heap that it has, and returns. The stream stays open for the next.
     pub fn stop(&self) {
         self.0.change(|machine, now| machine.handle_signal(now));
+    }
+
+    /// A standby that hears the senders takes the turn of the active gateway, with no stall. Any other gateway does nothing.
+    pub fn take_turn(&self) {
+        self.0.ordered.notify_waiters();
     }
 
     /// The gateway waits for the cluster no longer. It salvages all that it holds, and returns an error.
@@ -98,6 +105,7 @@ impl Shared {
             state: Mutex::new(state),
             changed: Notify::new(),
             abandoned: Notify::new(),
+            ordered: Notify::new(),
             epoch,
         }
     }

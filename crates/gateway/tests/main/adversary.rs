@@ -164,11 +164,17 @@ fn demand_output(world: &mut World, invariant: &'static str) {
 }
 
 fn run(seed: u64, has_delays: bool, layout: Layout) -> Oracle {
+    run_with(seed, has_delays, layout, |_| {})
+}
+
+/// `meddle` is called before each fault.
+fn run_with(seed: u64, has_delays: bool, layout: Layout, mut meddle: impl FnMut(&mut World)) -> Oracle {
     let mut adversary = Adversary { dice: ChaCha8Rng::seed_from_u64(seed) };
     let mut world = World::new(adversary.setup(seed, layout));
     // Delays have dice of their own, so that each seed has the same other faults with them and without.
     let mut delayer = Adversary { dice: ChaCha8Rng::seed_from_u64(seed.rotate_left(32) + 1) };
     for _ in 0..adversary.dice.random_range(3..=40) {
+        meddle(&mut world);
         match adversary.dice.random_range(0..8) {
             0..3 => adversary.attack_digitiser(&mut world),
             3..5 if !world.processes.is_empty() => adversary.attack_gateway(&mut world),
@@ -213,6 +219,41 @@ fn no_seed_breaks_an_invariant_with_channel_major_heaps() {
 #[test]
 fn no_seed_breaks_an_invariant_with_frames_shorter_than_a_stretch() {
     run_seeds(true, Layout::Vdif);
+}
+
+#[test]
+fn no_seed_breaks_an_invariant_while_slices_move() {
+    let (mut relieved, mut given_up, mut failures) = (0, 0, vec![]);
+    for seed in seeds() {
+        let mut mover = ChaCha8Rng::seed_from_u64(seed.rotate_left(32) + 2);
+        let oracle = run_with(seed, seed.is_multiple_of(2), Layout::Plain, |world| {
+            let index = mover.random_range(0..2 * world.processes.len().max(1));
+            (index < world.processes.len()).then(|| world.move_slice(index));
+        });
+        relieved += u64::from(oracle.tally.contains_key("a gateway was relieved"));
+        given_up += u64::from(oracle.tally.contains_key("a turn was given up"));
+        failures
+            .extend(oracle.broken.iter().map(|(invariant, how)| format!("seed {seed}: {invariant} {how}")));
+    }
+    assert!(failures.is_empty(), "{failures:#?}");
+    assert!(relieved.min(given_up) >= (seeds().end - seeds().start) / 100, "{relieved} and {given_up}");
+}
+
+#[test]
+fn a_move_salvages_nothing_and_delays_no_frame() {
+    let worst_delay = |moves: usize| {
+        let mut world = World::new(Setup { standbys: 2, ..Setup::of(&[2]) });
+        world.around.store_delay = 5;
+        for step in 1..=6 {
+            world.run(SECOND);
+            assert!(step > moves || world.move_slice(step % 3).is_some());
+        }
+        let oracle = &world.run(SECOND).around.oracle;
+        assert!(oracle.broken.is_empty() && oracle.salvage.is_empty() && oracle.delays[0].is_empty());
+        assert_eq!(oracle.tally.get("a gateway was relieved").copied().unwrap_or(0), moves as u64);
+        oracle.delays[1].iter().copied().max()
+    };
+    assert_eq!(worst_delay(6), worst_delay(0));
 }
 
 #[test]

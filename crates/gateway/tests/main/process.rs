@@ -60,6 +60,9 @@ pub struct Process {
     opens_at: Option<Tick>,
     /// The source's position, while it is open.
     source: Option<Tick>,
+    /// Where its successor begins, and when its source has said that all before that is handed over.
+    edge: Option<Tick>,
+    relieved_at: Option<Tick>,
     blocks: Vec<Block>,
     first: Tick,
     timely: HashSet<Place>,
@@ -88,6 +91,8 @@ impl Process {
             call: None,
             opens_at: None,
             source: None,
+            edge: None,
+            relieved_at: None,
             blocks: vec![],
             timely: HashSet::new(),
             heard_while_active: vec![],
@@ -123,12 +128,34 @@ impl Process {
         if !slice.strays.is_empty() {
             around.oracle.count("a predecessor left gaps");
         }
+        slice.successor = None;
         (slice.holder, slice.reported, self.source) =
             (Some(self.id), (around.now, slice.end), Some(slice.end));
         if let Some(gate) = self.gate.as_mut().filter(|_| around.setup.has_handovers) {
             gate.learn(around.now, &slice.handover, &mut self.gateway, slice);
         }
         self.gateway.handle_opened(time(around.now), position(slice.reach()), position(slice.flagged));
+    }
+
+    /// Takes the turn from the holder, if both are fit for that.
+    pub fn take_turn(
+        &mut self,
+        holder: &mut Process,
+        slice: &mut Slice,
+        around: &mut Surroundings,
+    ) -> Option<()> {
+        let (earliest, begun) = (self.gateway.earliest_turn()?, holder.source?);
+        let frame = position(around.setup.frame);
+        let edge = ticks(earliest.max(position(begun.max(slice.reach()))).next_multiple_of(frame));
+        (slice.successor, holder.edge, self.source) = (Some((self.id, edge)), Some(edge), Some(edge));
+        self.gateway.handle_turn(time(around.now), position(edge));
+        around.oracle.heard_beside_peer.extend(holder.heard_while_active.drain(..));
+        Some(())
+    }
+
+    fn stand_by(&mut self, around: &mut Surroundings) {
+        around.oracle.heard_beside_peer.extend(self.heard_while_active.drain(..));
+        (self.source, self.edge, self.relieved_at, self.blocks) = (None, None, None, vec![]);
     }
 
     pub fn step(&mut self, slice: &mut Slice, has_peers: bool, around: &mut Surroundings) {
@@ -187,7 +214,11 @@ impl Process {
                     let clock = self.gateway.clock_reading(time(arrival));
                     let heap = samples.label - samples.label.rem_euclid(around.setup.layout.heap());
                     evidence.note_packet((samples, heap), arrival, clock, around.setup.rate_factor);
-                    if self.source.is_none() || self.gateway.counts().supplied_samples > 0 {
+                    if self.source.is_none()
+                        || self.edge.is_some()
+                        || self.gateway.is_preceded()
+                        || self.gateway.counts().supplied_samples > 0
+                    {
                         around.oracle.heard_beside_peer.insert(samples);
                     } else {
                         self.heard_while_active.push(samples);
@@ -276,8 +307,9 @@ impl Process {
 
     fn feed(&mut self, slice: &mut Slice, around: &mut Surroundings) {
         let (Some(mut next), now) = (self.source, around.now) else { return };
-        let is_holder = slice.holder == Some(self.id);
-        loop {
+        let (is_holder, edge) = (slice.holder == Some(self.id), self.edge.unwrap_or(FOR_EVER));
+        let is_successor = slice.successor.is_some_and(|it| it.0 == self.id);
+        while next <= edge {
             if let Some(&end) = slice.strays.get(&next) {
                 next = end;
                 continue;
@@ -295,22 +327,45 @@ impl Process {
             self.send(closed, slice, around);
         }
         self.source = Some(next);
+        // It may have closed a frame beyond the edge before it learns of that.
+        self.edge.inspect(|&edge| self.gateway.handle_successor(position(edge)));
         if is_holder {
-            slice.flagged = slice.end;
+            slice.flagged = slice.end.min(edge);
+        }
+        if is_holder || is_successor {
             let open_at = around.full_until.max(self.isolated_until);
-            for block in self.blocks.extract_if(.., |it| it.lands_at.max(open_at) <= now) {
+            for block in
+                self.blocks.extract_if(.., |it| it.lands_at.max(open_at) <= now && it.positions.end <= edge)
+            {
                 slice.store(block.positions);
                 around.oracle.stream.extend(block.real);
             }
-            self.gateway.handle_acknowledged(position(slice.end));
         }
-        if now % SOURCE_REPORT == 0 {
+        if is_holder {
+            self.gateway.handle_acknowledged(position(slice.end.min(edge)));
+        }
+        if is_holder
+            && around.controller.is_some()
+            && let Some((id, _)) = slice.successor.take_if(|_| slice.end >= edge)
+        {
+            (slice.holder, slice.reported, self.relieved_at) = (Some(id), (now, edge), Some(now));
+        }
+        if let Some(relieved_at) = self.relieved_at {
+            if now >= relieved_at + 2 * REPORT {
+                around.oracle.count("a gateway was relieved");
+                self.stand_by(around);
+                self.gateway.handle_relieved();
+            }
+        } else if self.gateway.must_give_up_turn() || (is_successor && slice.has_ended) {
+            around.oracle.count("a turn was given up");
+            self.stand_by(around);
+            self.gateway.handle_deposed();
+        } else if now % SOURCE_REPORT == 0 {
             if is_holder && around.controller.is_some() {
-                slice.reported = (now, slice.end);
-            } else if !is_holder {
-                around.oracle.heard_beside_peer.extend(self.heard_while_active.drain(..));
+                slice.reported = (now, slice.end.min(edge));
+            } else if !is_holder && !is_successor {
                 around.oracle.count("a gateway was deposed");
-                (self.source, self.blocks) = (None, vec![]);
+                self.stand_by(around);
                 self.gateway.handle_deposed();
             }
         }

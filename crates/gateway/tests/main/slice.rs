@@ -19,6 +19,8 @@ pub struct Slice {
     pub has_ended: bool,
     /// The process that opened the sources last. All others are fenced.
     pub holder: Option<usize>,
+    /// The process that has taken the turn from the holder, and from where on, until the holder has drained.
+    pub successor: Option<(usize, Tick)>,
     /// When the holder last reported to the controller, and the position that it gave.
     pub reported: (Tick, Tick),
     /// The link between its gateways loses everything until then.

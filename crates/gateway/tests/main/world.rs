@@ -177,6 +177,17 @@ impl World {
         self.processes.remove(index).kill(&mut self.around);
     }
 
+    /// Has the process take the turn of its slice's active gateway, if that can be done now.
+    pub fn move_slice(&mut self, index: usize) -> Option<()> {
+        let slice = &mut self.slices[self.processes[index].slice];
+        let holder = self.processes.iter().position(|it| slice.holder == Some(it.id))?;
+        let [process, holder] = self.processes.get_disjoint_mut([index, holder]).ok()?;
+        let are_awake = self.around.now >= process.paused_until.max(holder.paused_until);
+        (are_awake && self.around.controller.is_some() && slice.successor.is_none() && !slice.has_ended)
+            .then_some(())?;
+        process.take_turn(holder, slice, &mut self.around)
+    }
+
     pub fn silence(&mut self, antennas: impl IntoIterator<Item = usize>, ticks: Tick) {
         for antenna in antennas {
             self.digitisers[antenna].silent_until = self.around.now + 1 + ticks;
