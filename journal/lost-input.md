@@ -49,6 +49,9 @@ A block that repair moves can escape one survey, so it takes two. A wrong findin
 ## What went wrong on the way
 
 - The first rule for a dead source's last frames read the deals from the leader's resolved view, which has none. The simulator showed it in 15 of 24 seeds, as a successor that found fewer tokens than were acknowledged.
+- A source counted its tokens of a given-up frame as acknowledged in a list that a renewal drops, and then waited for ever. It now works that out from the view. 2 of 400 seeds with drawn faults beside the loss met it.
+- After a power cut all nodes are in doubt, so every frame looked as if it had been dealt to a lost node, and a running source lost eight frames that it still had.
+  Unreported frames are now given up only if something known is missing too, or two hosts are down.
 
 ## Not done
 

@@ -78,6 +78,9 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B89](B89-a-kill-while-descriptors-are-awaited.md) | A lone gateway that was killed while it waited for descriptors lost up to 2.5 s | with its tests | [test_new_senders.py](../../tests/gateway/test_new_senders.py) | as for A95 |
 | [C93](C93-a-small-second-host-joins.md) | A small node of a second host stopped the stream by joining or returning | with its tests | [test_small_host_losses.py](../../tests/storage/test_small_host_losses.py) | All input lies on one host meanwhile |
 | [C120](C120-a-small-third-host.md) | With a small third host, the loss of one other host stopped the stream | with its tests | [test_small_host_losses.py](../../tests/storage/test_small_host_losses.py) | as for C93 |
+| [C126](C126-kept-input-ends-the-run.md) | With `--keep`, two lost nodes ended a run that needed nothing of theirs | with its tests | [test_lost_input.py](../../tests/storage/test_lost_input.py) |  |
+| [C128](C128-a-dump-of-lost-input-hangs.md) | `dump` hung on a block that was lost | with its tests | [test_lost_input.py](../../tests/storage/test_lost_input.py) |  |
+| [C129](C129-status-hides-lost-input.md) | `status` hid lost input | with its tests | [test_lost_input.py](../../tests/storage/test_lost_input.py) |  |
 | [C127](C127-a-small-host-during-a-reboot.md) | A small host came into service while the large one rebooted, and stopped the stream | with its tests | [test_small_host_losses.py](../../tests/storage/test_small_host_losses.py) | as for C93 |
 | [C130](C130-two-empty-members-of-etcd.md) | Two empty members of etcd waited, and nothing said what to do | with its test | [test_old_etcd_disk.py](../../tests/control/test_old_etcd_disk.py) | It takes a person's word |
 | [C131](C131-a-silent-name-server.md) | One silent name server of two stopped the cluster | with its tests | [test_host_names.py](../../tests/operating/test_host_names.py) | A new process still waits 5 s for the first look-up of each name |

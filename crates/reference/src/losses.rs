@@ -54,9 +54,12 @@ impl<'a> LossyInterpreter<'a> {
                 }
                 None => Interpreter::new(graph.as_written(), tables),
             };
-            let end = losses.get(known).map(|next| graph.front(next.from, lengths));
-            let end_of = |output| end.as_ref().map_or(u64::MAX, |end| graph.output_before(end, output));
-            Run { interpreter: Some(interpreter), ends: (0..graph.outputs.len()).map(end_of).collect() }
+            let end = losses.get(known).map(|next| graph.steady_front(next.from));
+            let ends = graph
+                .outputs
+                .iter()
+                .map(|it| end.as_ref().map_or(u64::MAX, |end| graph.written(end, it.stream)));
+            Run { interpreter: Some(interpreter), ends: ends.collect() }
         });
         let (fed, taken) = (vec![0; graph.inputs.len()], vec![0; graph.outputs.len()]);
         LossyInterpreter { graph, losses, runs: runs.collect(), fed, taken }

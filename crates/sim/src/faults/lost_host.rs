@@ -71,7 +71,7 @@ pub(crate) fn check_hosts_of_commit(world: &mut World) {
     let tables = Vec::from_iter(tables.flatten().cloned());
     let is_snapshot =
         |key| matches!(key, Key::Snapshot { chunk, .. } if key == view.snapshot_key(view.marks.floor, chunk));
-    if !view.marks.snapshot.is_empty() {
+    if !view.marks.snapshot.is_empty() && !view.losses.restarts_at(view.marks.floor) {
         let holders = check.holders(run, is_snapshot);
         check_hosts(world, run, &holders, "the snapshot at the floor");
     }

@@ -48,7 +48,7 @@ impl LossTally {
 }
 
 impl Observer {
-    /// Nothing may be given up of which a node in service has an acknowledged copy, or that is kept only for dumps.
+    /// Nothing may be given up of which a node in service has an acknowledged copy that it can read, or that is kept only for dumps.
     pub fn losses_committed(&mut self, view: &View, disks: &[Disk], tally: &mut LossTally) {
         let Some(record) = self.runs.iter_mut().find(|record| Some(record.id) == view.run_id()) else {
             return;
@@ -86,6 +86,7 @@ impl Observer {
                             .keys()
                             .filter(|it| (it.run, it.key, it.len) == (record.id, key, len));
                         view.roster.find(&format!("n{node}")).is_some_and(|id| view.roster.serves(id))
+                            && disks[node].failing_reads.is_none()
                             && labels.any(|label| image.read(label).is_some())
                     };
                     let holder = (0..disks.len()).find(has_it).filter(|_| end <= known);

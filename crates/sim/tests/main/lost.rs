@@ -43,6 +43,7 @@ fn script(seed: u64, faults: &[(u64, Fault)]) -> Scenario {
     }
 }
 
+/// `LOST_SEEDS=1000` runs more.
 fn seeds(count: u64) -> std::ops::Range<u64> {
     0..std::env::var("LOST_SEEDS").map_or(count, |count| count.parse().expect("it is a number"))
 }
@@ -115,6 +116,18 @@ fn a_run_outlives_two_nodes_that_are_lost_in_each_step_of_a_switch() {
         scenario
     });
     assert!(tally.losses.in_switches > 0);
+}
+
+#[test]
+fn a_power_cut_that_one_node_does_not_survive_costs_no_input() {
+    let tally = holds(seeds(8), |seed| {
+        let restart = Fault::RestartSource { feed: 0, contradicts: false, zombie: None };
+        script(
+            seed,
+            &[ONE_READER_TRAILS, (3000, lose(1, GONE)), (3000, Fault::PowerCut(ms(300))), (3000, restart)],
+        )
+    });
+    assert!(tally.expulsions > 0 && tally.losses.given_up == 0);
 }
 
 #[test]

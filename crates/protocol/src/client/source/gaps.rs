@@ -45,6 +45,17 @@ impl Unbroken {
 }
 
 impl Writer {
+    /// The caller's tokens of a frame that has been given up count as acknowledged, although no node takes them.
+    pub fn pass_given_up(&mut self, view: &View) {
+        while !view.losses.given_up.is_empty()
+            && self.replicated < self.checked
+            && let frame = self.id.frame_of(self.replicated)
+            && view.losses.is_given_up(self.id.source, frame)
+        {
+            self.replicated = self.id.tokens(frame).end.min(self.checked);
+        }
+    }
+
     /// Sends the start of the open frame again, if it was flushed. That is all that a source keeps of what is acknowledged.
     pub fn restore_open_frame(&mut self) {
         if self.replicated > self.id.tokens(self.id.frame_of(self.cursor)).start {

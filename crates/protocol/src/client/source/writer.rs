@@ -333,11 +333,7 @@ impl Writer {
             let tokens = first..first + (draft.content.len() / self.id.token_bytes) as u64;
             let outcome = match agent.view().sources[self.id.source].fills.overlapping(&tokens) {
                 Some(filled) => Err(Failure::Filled { first: filled.start, end: filled.end }),
-                None if agent.view().losses.is_given_up(self.id.source, frame) => {
-                    let len = (tokens.end - self.id.tokens(frame).start) as usize * self.id.token_bytes;
-                    self.replicated_beyond.insert(frame, len);
-                    Ok(true)
-                }
+                None if agent.view().losses.is_given_up(self.id.source, frame) => Ok(true),
                 None if frame < first_frame
                     || (tokens.end <= self.claim.extent && !self.found.contains_key(&frame)) =>
                 {
@@ -393,12 +389,14 @@ impl Writer {
         }
         self.has_adopted |= self.adopting.is_empty() && self.copies.bytes() == 0;
         self.replicated = self.replicated.max(released_end);
+        self.pass_given_up(agent.view());
         while let Some((&frame, &len)) = self.replicated_beyond.first_key_value()
             && self.id.tokens(frame).start <= self.replicated
         {
             self.replicated_beyond.remove(&frame);
             self.replicated =
                 self.replicated.max(self.id.tokens(frame).start + (len / self.id.token_bytes) as u64);
+            self.pass_given_up(agent.view());
         }
         if self.replicated < freed.min(self.cursor) { Err(Failure::Ended { end }) } else { Ok(()) }
     }

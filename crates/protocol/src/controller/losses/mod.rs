@@ -157,7 +157,11 @@ impl LossWatch {
     pub fn loss(&self, seen: Observed, deals: &DealLog) -> Option<Loss> {
         let (view, graph) = (seen.view(), &seen.running().graph);
         let (floor, needed) = (view.marks.floor, first_frame_needed(graph, view.marks.floor));
-        let unknown = (0..self.confirmed.reach.len()).flat_map(|source| {
+        // After a power cut that one machine does not survive, all are in doubt, but the others still have everything.
+        let down = view.roster.in_doubt().filter(|&node| !view.roster.is_alive(node));
+        let has_lost_a_pair = !self.confirmed.missing.is_empty() || !view.can_spare(down);
+        let sources = (0..self.confirmed.reach.len()).filter(|_| has_lost_a_pair);
+        let unknown = sources.flat_map(|source| {
             self.possibly_acknowledged(seen, deals, source).into_iter().map(move |frame| (source, frame))
         });
         let unknown =
