@@ -36,6 +36,8 @@ Nobody asked for this drain, so nothing may refuse it. Its switch is allowed to 
 
 The rule goes by the disks' sizes, and never by how full or slow they are. So no load can take a second host away.
 
+In [the simulator](../crates/sim/tests/main/hosts.rs), hosts of six nodes and three lose two of the three. All 12 seeds run to their end, and with the rule undone 4 stop.
+
 ## What it costs
 
 - All input lies on one host while the others wait, and `status` says so. Before, the stream stopped with two copies of what it had.

@@ -42,8 +42,10 @@ def peak_bytes(process):
 @pytest.mark.parametrize("version", GROUPS)
 def test_privileged_a_node_with_no_memory_flag_stays_within_its_control_group(island, version):
     island.controller()
-    nodes = [island.node(name, before=GROUPS[version], memory=None, disk="1GiB") for name in "ab"]
-    island.await_up(2)
+    nodes = []
+    for name in "ab":  # In turn, since each mounts its groups over the other's.
+        nodes.append(island.node(name, before=GROUPS[version], memory=None, disk="1GiB"))
+        island.await_up(len(nodes))
     program = PROJECT / "programs/kestrel.toml"
     island.attempt(f"submit {program} -D antennas=128 -D channels=16384 -D beams=16 -D integrate=1")
     peak = max(map(peak_bytes, nodes))

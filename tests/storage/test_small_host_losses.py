@@ -91,16 +91,19 @@ def test_a_small_third_host_serves_only_while_the_second_does(bed, hosts):
     source, rest, reader = feed_some(bed, hosts)
     second = bed.names[3:]
     join(bed, "third", "c", disk="16MiB")
-    source.send(rest[: 60 * FRAME])
-    source.flush()
+    while not bed.nodes()["third"]["blocks"]:
+        require(len(rest) > 100 * FRAME, "the small host to get input early")
+        source.send(rest[: 2 * FRAME])
+        source.flush()
+        rest = rest[2 * FRAME :]
+        time.sleep(0.2)
     await_all_clear(bed, 40)
-    require(bed.nodes()["third"]["blocks"], "the small host to hold input")
     kill(bed, *second)
     await_state(bed, "down", *second)
-    Call(source.send, rest[60 * FRAME :])
+    Call(source.send, rest)
     bed.assert_gets(reader, 300 * FRAME, 45)
     await_state(bed, "drained", "third")
-    assert "room on host `c`" in str(bed.waiting_for())
+    assert "room on host `c`" in str(bed.cluster.status()["waiting_for"])
     restart(bed, *second)
     await_state(bed, "up", "third", *second)
 
