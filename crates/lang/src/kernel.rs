@@ -118,7 +118,7 @@ impl Fused {
             (before + written.body.work(&written.body.steps)) * *times as f64
         });
         let lanes: usize = shapes.lane_counts(&last.written.independent).iter().product();
-        let seconds = work * lanes as f64 * SECONDS_PER_WORK;
+        let seconds = work * last.written.lanes_worth(lanes, shapes.state.is_some()) * SECONDS_PER_WORK;
 
         let ports = shapes.reads.iter().zip(&rates.pops).chain(shapes.writes.iter().zip(&rates.pushes));
         let bytes: usize = ports.map(|(shape, &tokens)| shape.bytes() * tokens as usize).sum();

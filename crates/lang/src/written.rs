@@ -7,6 +7,7 @@ use retune_graph::{Chain, Fault, Firing, Op, Recipe, Stage};
 
 use crate::interpret::interpret;
 use crate::ir::Body;
+use crate::jit::{MAX_WIDTH, WIDTH};
 use crate::kernel::Fused;
 
 /// For each instruction that [`Body::work`] counts, in each lane.
@@ -25,6 +26,17 @@ pub struct Written {
 impl Written {
     pub fn of(stage: &Stage) -> Option<&Written> {
         (stage.op.as_ref() as &dyn Any).downcast_ref()
+    }
+
+    /// For how many of a whole token's lanes a slice of so many takes time. A vector takes as long as a single lane, and
+    /// the lanes that the widest vectors leave over go in narrow ones, and then one by one.
+    pub(crate) fn lanes_worth(&self, lanes: usize, has_state: bool) -> f64 {
+        let passes = |lanes: usize| match lanes < MAX_WIDTH && !has_state {
+            // Vectors then run across firings.
+            true => lanes as f64 / MAX_WIDTH as f64,
+            false => (lanes / MAX_WIDTH + lanes % MAX_WIDTH / WIDTH + lanes % WIDTH) as f64,
+        };
+        self.lanes as f64 * passes(lanes) / passes(self.lanes).max(f64::MIN_POSITIVE)
     }
 }
 

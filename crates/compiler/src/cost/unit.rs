@@ -57,12 +57,13 @@ pub(crate) fn bytes_per_position(graph: &Graph, stream: StreamId) -> f64 {
 
 /// A first guess at the arithmetic of whole stages, for choices that are made before there is a plan.
 pub(crate) fn seconds_per_position(graph: &Graph, stages: &[StageId], machines: &Machines) -> f64 {
-    let whole = Slice::default();
-    let segments = segments(graph, stages, &whole, &[]);
-    segments
-        .iter()
-        .map(|segment| firing_seconds(graph, segment, &whole, machines) * ratio(graph[segment.last()].rate))
-        .sum()
+    seconds_of_slice(graph, stages, &Slice::default(), machines)
+}
+
+pub(crate) fn seconds_of_slice(graph: &Graph, stages: &[StageId], slice: &Slice, machines: &Machines) -> f64 {
+    let seconds =
+        |segment: &Segment| firing_seconds(graph, segment, slice, machines) * ratio(graph[segment.last()].rate);
+    segments(graph, stages, slice, &[]).iter().map(seconds).sum()
 }
 
 fn firing_seconds(graph: &Graph, segment: &Segment, slice: &Slice, machines: &Machines) -> f64 {

@@ -5,6 +5,7 @@ mod fuse;
 mod place;
 mod random;
 mod search;
+mod slices;
 mod style;
 
 pub use choices::*;

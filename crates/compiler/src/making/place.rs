@@ -2,20 +2,15 @@
 
 use std::sync::Arc;
 
-use retune_graph::{Axis, Graph, Slice, StageId};
+use retune_graph::{Graph, Slice};
 
 use super::fuse::is_sequential;
-use crate::cost::{Ledger, Load, bytes_per_position};
+use super::slices::Slicer;
+use crate::cost::{Ledger, Load};
 use crate::{
     Choices, Circuit, Compiled, Crew, Machine, Machines, Piece, PieceChoice, Plan, PlanError, Shard, Split,
     Team, independent_axes, seat,
 };
-
-/// Slices start on multiples of this where the axis is long enough, because kernels work on whole vectors.
-const GRAIN: usize = 16;
-
-/// An axis that runs along the vectors is cut only between them if it has at least this many.
-const MIN_VECTORS: usize = 4;
 
 /// The share of the team that gets most.
 const LARGEST_SHARE: f64 = 10_000.0;
@@ -41,14 +36,12 @@ struct Staffing {
 }
 
 /// How one piece can be divided.
-struct Job {
+struct Job<'a> {
     sequential: bool,
-    /// `None` if the piece is not split along one.
-    axis: Option<Axis>,
+    /// `None` if the piece is not split along an axis.
+    slicer: Option<Slicer<'a>>,
     /// Zero if it goes to the holders.
     team: usize,
-    /// The finest cut of the axis.
-    min_grain: usize,
 }
 
 pub(super) fn place(
@@ -68,7 +61,7 @@ pub(super) fn place(
         machines.nodes.sort_by_key(|node| seat(node.id));
     }
     let machines = &machines;
-    let jobs = choices.pieces.iter().map(|piece| Job::new(graph, piece)).collect::<Result<Vec<_>, _>>()?;
+    let jobs = choices.pieces.iter().map(|piece| Job::new(graph, piece, machines)).collect::<Result<Vec<_>, _>>()?;
     let plan = |staffings: Vec<Staffing>| {
         let pieces = choices.pieces.iter().zip(&jobs).zip(staffings).enumerate();
         let pieces = pieces.map(|(index, ((piece, job), staffing))| Piece {
@@ -131,12 +124,12 @@ fn fit(jobs: &[Job], ledger: &Ledger, machines: &Machines, rate: f64) -> Option<
     free.iter().flat_map(|free| free.amounts()).all(|amount| amount >= 0.0).then_some(staffings)
 }
 
-impl Job {
-    fn new(graph: &Graph, piece: &PieceChoice) -> Result<Job, PlanError> {
+impl<'a> Job<'a> {
+    fn new(graph: &'a Graph, piece: &'a PieceChoice, machines: &'a Machines) -> Result<Job<'a>, PlanError> {
         let sequential = is_sequential(graph, &piece.stages);
         Ok(match &piece.split {
-            Split::Holders => Job { sequential, axis: None, team: 0, min_grain: 1 },
-            Split::Whole => Job { sequential, axis: None, team: 1, min_grain: 1 },
+            Split::Holders => Job { sequential, slicer: None, team: 0 },
+            Split::Whole => Job { sequential, slicer: None, team: 1 },
             Split::Axis { axis: name, team } => {
                 let found =
                     independent_axes(graph, &piece.stages).into_iter().find(|axis| axis.name == *name);
@@ -144,18 +137,10 @@ impl Job {
                 let axis = found.ok_or_else(|| {
                     PlanError(format!("piece `{}` cannot be split along `{name}`", title()))
                 })?;
-                let min_grain = min_grain(graph, &piece.stages, &axis);
-                let team = (*team).clamp(1, axis.len.div_ceil(min_grain));
-                Job { sequential, team, axis: Some(axis), min_grain }
+                let slicer = Slicer::new(graph, &piece.stages, axis, machines);
+                Job { sequential, team: (*team).clamp(1, slicer.most_slices()), slicer: Some(slicer) }
             }
         })
-    }
-
-    /// Slices start on multiples of this. Each member gets at least one grain on average. A sequential piece is cut
-    /// twice as fine, since it has no other team to even out what rounding leaves uneven.
-    fn grain(&self, len: usize, members: usize) -> usize {
-        let grains = members * if self.sequential { 2 } else { 1 };
-        (1 << (len / grains).max(1).ilog2()).clamp(self.min_grain, GRAIN)
     }
 
     /// Divides the piece in proportion to each node's ability.
@@ -182,12 +167,9 @@ impl Job {
                 None => nodes.iter().copied().skip(team).step_by(count).collect(),
             };
             let weights: Vec<f64> = members.iter().map(|&node| abilities[node]).collect();
-            let whole = self.axis.as_ref().map_or(1, |axis| axis.len);
-            let slices: Vec<_> = members
-                .into_iter()
-                .zip(apportion(whole, &weights, self.grain(whole, weights.len())))
-                .filter(|&(_, len)| len > 0)
-                .collect();
+            let lens = self.slicer.as_ref().map_or(vec![1], |slicer| slicer.cut(&weights));
+            let whole: usize = lens.iter().sum();
+            let slices = Vec::from_iter(members.into_iter().zip(lens).filter(|&(_, len)| len > 0));
             let paces = slices.iter().map(|&(node, len)| abilities[node] * whole as f64 / len as f64);
             (paces.fold(f64::INFINITY, f64::min), slices)
         });
@@ -214,7 +196,7 @@ impl Job {
                 let shards = slices.iter().map(|&(node, len)| {
                     let range = start..start + len;
                     start = range.end;
-                    let axis = self.axis.iter().filter(|axis| len < axis.len);
+                    let axis = self.slicer.iter().map(|it| &it.axis).filter(|axis| len < axis.len);
                     let places = [node, (node + step) % count];
                     Shard {
                         slice: Slice(axis.map(|axis| (axis.name.clone(), range.clone())).collect()),
@@ -243,35 +225,4 @@ impl Staffing {
             slices.iter().map(move |&(node, len)| (node, weight / total * len as f64 / whole as f64))
         })
     }
-}
-
-/// A whole vector if `axis` is the innermost of the piece's heaviest stream, and otherwise 1. Kernels take lanes that do
-/// not fill a vector one at a time, so 24 lanes cost more than 32.
-fn min_grain(graph: &Graph, stages: &[StageId], axis: &Axis) -> usize {
-    let written = stages.iter().flat_map(|&stage| &graph[stage].writes).map(|write| write.stream);
-    let heaviest =
-        written.max_by(|&a, &b| bytes_per_position(graph, a).total_cmp(&bytes_per_position(graph, b)));
-    let innermost = heaviest.and_then(|stream| graph[stream].shape.axes.last());
-    let is_vectorised = innermost.is_some_and(|it| it.name == axis.name);
-    if is_vectorised && axis.len >= MIN_VECTORS * GRAIN { GRAIN } else { 1 }
-}
-
-/// Cuts `len` into whole grains so that the largest length for its weight is as small as it can be.
-fn apportion(len: usize, weights: &[f64], grain: usize) -> Vec<usize> {
-    let (grains, total) = (len.div_ceil(grain), weights.iter().sum::<f64>());
-    // Rounded down with a margin, so that no error of rounding can hand out more than there is.
-    let mut counts: Vec<usize> =
-        weights.iter().map(|weight| (weight / total * grains as f64 * (1.0 - 1e-9)) as usize).collect();
-    for _ in counts.iter().sum::<usize>()..grains {
-        let with_one_more = |&member: &usize| (counts[member] + 1) as f64 / weights[member];
-        let member = (0..counts.len()).min_by(|a, b| with_one_more(a).total_cmp(&with_one_more(b)));
-        counts[member.expect("a team has members")] += 1;
-    }
-    let mut left = len;
-    let lens = counts.into_iter().map(|count| {
-        let len = left.min(count * grain);
-        left -= len;
-        len
-    });
-    lens.collect()
 }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::choices::on_one_node;
 use super::fuse::{Groups, Merge, is_sequential};
+use super::slices::Slicer;
 use crate::check::{exports, writer};
 use crate::cost::{bytes_per_position, seconds_per_position};
 use crate::segment::least_tile;
@@ -34,6 +35,9 @@ const FIRING_MEMORY: f64 = 1.0 / 16.0;
 
 /// A loop is cut at a span of less than this part of the usual one only if its units are still mostly arithmetic.
 const SHORT_LOOP_SPAN: u64 = 16;
+
+/// A long axis can follow unequal nodes more closely, so a shorter one must be quicker by this factor.
+const PLAINLY: f64 = 1.25;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -189,7 +193,7 @@ impl Style {
                 _ => self.team,
             }
         };
-        match axis(graph, stages) {
+        match axis(graph, stages, team.min(machines.nodes.len()), machines) {
             Some(axis) if team > 1 => Split::Axis { team: team.min(axis.len), axis: axis.name },
             _ => Split::Whole,
         }
@@ -249,19 +253,23 @@ fn imports<'a>(graph: &'a Graph, stages: &'a [StageId]) -> impl Iterator<Item = 
     read.filter(|&stream| writer(graph, stream).is_none_or(|writer| stages.binary_search(&writer).is_err()))
 }
 
-/// The axis along which least is repeated in every shard: first of the traffic, and then of the tables.
-fn axis(graph: &Graph, stages: &[StageId]) -> Option<Axis> {
-    independent_axes(graph, stages).into_iter().filter(|axis| axis.len > 1).min_by_key(|axis| {
+/// The axis along which least is repeated in every shard: first of the traffic, and then of the tables. Of equals the
+/// longest is taken, unless another leaves the slowest of `team` shards plainly less to do.
+fn axis(graph: &Graph, stages: &[StageId], team: usize, machines: &Machines) -> Option<Axis> {
+    let repeated = |axis: &Axis| {
         let lacks = |shape: &Shape| shape.axis(&axis.name).is_none();
         let repeated = imports(graph, stages).filter(|&stream| lacks(&graph[stream].shape));
         let traffic: f64 =
             repeated.map(|stream| bytes_per_position(graph, stream) * graph.frame as f64).sum();
         let tables = stages.iter().flat_map(|&stage| &graph[stage].tables).map(|&table| &graph[table].shape);
-        (
-            traffic as u64,
-            tables.filter(|shape| lacks(shape)).map(Shape::bytes).sum::<usize>(),
-            std::cmp::Reverse(axis.len),
-        )
+        (traffic as u64, tables.filter(|shape| lacks(shape)).map(Shape::bytes).sum::<usize>())
+    };
+    let mut axes = Vec::from_iter(independent_axes(graph, stages).into_iter().filter(|axis| axis.len > 1));
+    axes.sort_by_cached_key(|axis| (repeated(axis), std::cmp::Reverse(axis.len)));
+    let slowest = |axis: &Axis| Slicer::new(graph, stages, axis.clone(), machines).slowest_of(team);
+    axes.into_iter().reduce(|best, next| {
+        let is_better = repeated(&next) == repeated(&best) && slowest(&next) * PLAINLY < slowest(&best);
+        if is_better { next } else { best }
     })
 }
 

@@ -37,7 +37,7 @@ pub use wide::KERNELS_VARIABLE;
 use wide::{Wide, target_in_use};
 
 /// Cranelift's vectors have 128 bits. Wider values take two.
-const WIDTH: usize = 4;
+pub const WIDTH: usize = 4;
 
 /// The most lanes that any code has in a vector, and so the copies of each local array that it needs.
 pub const MAX_WIDTH: usize = wide::MAX_LANES;
