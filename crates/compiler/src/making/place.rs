@@ -61,7 +61,8 @@ pub(super) fn place(
         machines.nodes.sort_by_key(|node| seat(node.id));
     }
     let machines = &machines;
-    let jobs = choices.pieces.iter().map(|piece| Job::new(graph, piece, machines)).collect::<Result<Vec<_>, _>>()?;
+    let jobs =
+        choices.pieces.iter().map(|piece| Job::new(graph, piece, machines)).collect::<Result<Vec<_>, _>>()?;
     let plan = |staffings: Vec<Staffing>| {
         let pieces = choices.pieces.iter().zip(&jobs).zip(staffings).enumerate();
         let pieces = pieces.map(|(index, ((piece, job), staffing))| Piece {

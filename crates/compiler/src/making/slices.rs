@@ -43,15 +43,18 @@ impl<'a> Slicer<'a> {
     ///
     /// It starts from a grain of which each member gets one on average, or two in a sequential piece, which has no other
     /// team to even out what rounding leaves uneven. A coarser one is taken if its slowest slice is done sooner, or as soon
-    /// and with less work in all.
+    /// and with less work in all. Only state may thereby go to fewer members: any other piece is split in order to have them.
     pub fn cut(&self, abilities: &[f64]) -> Vec<usize> {
-        let grains = abilities.len() * if is_sequential(self.graph, self.stages) { 2 } else { 1 };
+        let is_sequential = is_sequential(self.graph, self.stages);
+        let grains = abilities.len() * if is_sequential { 2 } else { 1 };
         let finest = (1 << (self.axis.len / grains).max(1).ilog2()).clamp(self.min_grain, GRAIN);
         let grains = std::iter::successors(Some(finest), |&grain| (grain < GRAIN).then_some(2 * grain));
         let cuts = grains.map(|grain| apportion(self.axis.len, abilities, grain));
         let best = cuts.reduce(|best, next| {
             let [(old, old_sum), (new, new_sum)] = [&best, &next].map(|lens| self.times(lens, abilities));
-            if new * TIE < old || (new < old * TIE && new_sum * TIE < old_sum) { next } else { best }
+            let members = |lens: &[usize]| lens.iter().filter(|&&len| len > 0).count();
+            let is_better = new * TIE < old || (new < old * TIE && new_sum * TIE < old_sum);
+            if is_better && (is_sequential || members(&next) >= members(&best)) { next } else { best }
         });
         best.expect("there is a finest grain")
     }

@@ -136,3 +136,22 @@ fn the_best_plan_is_never_rated_below_a_named_layout() {
     }
     assert!(overtaken > 0, "no layout ever started behind and won by its settings");
 }
+
+/// A written stage on 2 × 32 lanes. Three slices of 12, 12 and 8 channels would take longer than two of 16.
+#[test]
+fn a_written_stage_is_cut_between_vectors_and_more_nodes_never_slow_it() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/tuner/unseen/canceller.toml");
+    let program = retune_stages::load(path, []).unwrap().program;
+    let text = program.text.replace("channel=40", "channel=32");
+    let graph = Arc::new(retune_stages::build(&retune_graph::Program { text, ..program }).unwrap());
+    let mut last = 0.0;
+    for nodes in 2..=6 {
+        let proposal = propose(&graph, Layout::Dealt, &Machines::alike(nodes));
+        let shape = &graph[graph[StageId(0)].writes[0].stream].shape;
+        let shards = &proposal.plan().pieces[0].crew.teams()[0].shards;
+        let lanes = Vec::from_iter(shards.iter().map(|shard| shape.region(&shard.slice).elements()));
+        assert!(lanes.iter().all(|lanes| lanes % 16 == 0), "{lanes:?} on {nodes} nodes");
+        assert!(proposal.prediction.rate > 0.99 * last, "{nodes} nodes are slower than fewer");
+        last = proposal.prediction.rate;
+    }
+}
