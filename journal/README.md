@@ -123,6 +123,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [The tuner](tuner.md): it chooses structure only, by the nodes' own rates, and switches once staying has lost what a switch costs.
 - [Slow nodes](slow-nodes.md): links are tested, a node that crawls is treated as dead, and a plan that cannot carry the load is left at once.
 - [Detours to the leader](detours.md): a node or a standby controller carries the link of a client that cannot reach the leader.
+- [Measured stages, and trials](tuner-trials.md): a cluster that falls behind tries plans, for as long as the model keeps being wrong.
 - [The tuner against frozen plans](tuner-phases.md): what held it back when conditions changed, and how the control is searched for.
 - [Full links](full-links.md): every cure for a straggler took a full link for one, and answered with more traffic.
 

@@ -51,4 +51,3 @@ These count simulated seeds that stall for over 500 ms in a switch, among those 
 - In the least memory with guests, 5 to 8 of 100 seeds stall, for up to 3 s, where the test of [C25](bugs/C25-chain-starts-again.md) allows 4. That was not traced.
 - Nothing keeps readers together, so shared work can still be done twice.
 - A guest, a replacement and a plan for a lost node are guarded only until their first answer, and cannot be undone.
-- The tuner's own plans are not refused for frames that stall by themselves.

@@ -56,6 +56,7 @@ def test_privileged_it_follows_a_run_through_a_switch_and_a_crash(site, visit):
     site.flow()
     expect(watcher.locator("#rate b")).to_contain_text("MB/s")
     expect(watcher.locator("#graph .stage")).to_have_count(6)
+    expect(watcher.locator("#stages ul")).to_contain_text("beamform")
     watcher.get_by_label("beam").fill("5")
     with watcher.expect_request(lambda request: "waterfall?beam=5" in request.url):
         watcher.get_by_label("beam").press("Enter")

@@ -92,7 +92,8 @@ fn take_office(
     let (pid, seed) = (std::process::id(), rand::random());
     let side_records = SideRecords::from_entries(records, &view);
     let mut controller = Controller::new(view, side_records, address, pid, build, seed, now)
-        .with_identity(identity(), controllers);
+        .with_identity(identity(), controllers)
+        .with_stopwatch(retune_lang::time_written);
     if let Some(why) = controller.refusal() {
         return Err(Error::OtherBuild(why));
     }

@@ -10,12 +10,14 @@ mod sharing;
 mod step;
 mod sweep;
 mod tape;
+mod timing;
 mod versions;
 mod workshop;
 
 pub use local::{Local, LocalError, Stretch};
-pub use retune_lang::compile_in_turns_beyond;
+pub use retune_lang::{compile_in_turns_beyond, time_written};
 pub use schedule::Scratch;
 pub use sharing::width;
+pub use timing::StageShare;
 pub use versions::Tables;
 pub use workshop::{Stopped, Workshop};

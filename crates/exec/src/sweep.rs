@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use retune_compiler::Task;
@@ -27,6 +28,8 @@ pub(crate) struct Sweep<'a> {
     ported: Vec<Product>,
     stateful: Vec<StageId>,
     reading_tapes: Vec<Member>,
+    /// What its batches have taken.
+    pub time: Duration,
 }
 
 impl<'a> Sweep<'a> {
@@ -76,6 +79,7 @@ impl<'a> Sweep<'a> {
             periods: start..start + count,
             first_period: start,
             inlets,
+            time: Duration::ZERO,
             reading_tapes: members.map(|at| subgraph.members[at]).collect(),
             ported,
             stateful: subgraph
@@ -85,6 +89,10 @@ impl<'a> Sweep<'a> {
                 .filter(|&it| graph[it].state.is_some())
                 .collect(),
         })
+    }
+
+    pub fn stages(&self) -> Vec<StageId> {
+        self.subgraph.members.iter().map(|member| member.stage).collect()
     }
 
     pub fn is_done(&self) -> bool {

@@ -16,10 +16,12 @@ mod interpret;
 mod ir;
 mod jit;
 mod kernel;
+mod stopwatch;
 mod subgraph;
 mod written;
 
 pub use check::define;
 pub use compiling::compile_in_turns_beyond;
 pub use jit::KERNELS_VARIABLE;
+pub use stopwatch::time_written;
 pub use subgraph::{Import, Interruption, Member, Product, Subgraph, subgraphs, subgraphs_without};

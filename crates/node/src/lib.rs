@@ -26,6 +26,7 @@ mod preparer;
 mod reader;
 mod settings;
 mod shell;
+mod stage_times;
 mod tables;
 mod timesheet;
 mod workers;

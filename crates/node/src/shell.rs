@@ -305,6 +305,7 @@ impl Shell {
         self.node.meter(Meters {
             processor: meters::process_time(),
             workers: self.workers.time(),
+            stages: self.workers.stage_times(),
             resident_bytes: resident.bytes,
             received_bytes: traffic.received_bytes,
             sent_bytes: traffic.sent_bytes,

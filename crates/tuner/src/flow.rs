@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::Situation;
-use crate::numbers::since;
+use crate::model::LARGE_CHANGE;
+use crate::numbers::{apart, since};
 
 /// Rates are taken over at least this long, which is longer than nearly any pause.
 pub(crate) const WINDOW: Duration = Duration::from_secs(4);
@@ -16,6 +17,21 @@ const MAX_WINDOW: Duration = Duration::from_secs(60);
 const BEHIND_SECONDS: f64 = 0.8;
 /// It slips when it trails by this many. That is a little more than the age of reports can explain.
 const SLIPPING_SECONDS: f64 = 0.35;
+
+/// The least time over which a pace is measured.
+const PACE_TIME: Duration = Duration::from_secs(3);
+/// A backlog shrinks if output is faster than input by this factor. Less can be the age of reports.
+const GAINING: f64 = 1.05;
+
+/// What the plan delivered while consumers waited behind a backlog, which is all that it can do.
+#[derive(Clone, Copy)]
+pub(crate) struct Pace {
+    pub rate: f64,
+    /// Whether output came evenly. If not, a pause may be to blame, and not the plan.
+    pub is_steady: bool,
+    /// Whether it has come evenly for a whole [`WINDOW`], and has not gained on the backlog.
+    pub is_falling_behind: bool,
+}
 
 /// A sliding window over the stream's progress. Rates are positions a second.
 #[derive(Clone, Default)]
@@ -85,6 +101,30 @@ impl Flow {
     /// Whether a backlog has at least begun to form.
     pub fn is_slipping(&self, transit: f64) -> bool {
         self.has_lagged(Duration::ZERO, SLIPPING_SECONDS + transit)
+    }
+
+    /// From `start` on, unless that is too short a time to tell. The backlog is of input that has come whole, so a source
+    /// that is late adds nothing to it.
+    pub fn pace(&self, start: Duration, transit: f64) -> Option<Pace> {
+        let marks = Vec::from_iter(self.marks.iter().filter(|mark| mark.time >= start));
+        let (first, middle, last) = (*marks.first()?, marks[marks.len() / 2], *marks.last()?);
+        let (time, delivered) = (last.time - first.time, last.delivered.saturating_sub(first.delivered));
+        if time < PACE_TIME
+            || delivered / MIN_STEPS < self.step.max(1)
+            || !self.has_lagged(time, SLIPPING_SECONDS + transit)
+        {
+            return None;
+        }
+        let rate = |from: &Mark, to: &Mark| {
+            to.delivered.saturating_sub(from.delivered) as f64 / since(to.time, from.time)
+        };
+        let rests = marks.chunk_by(|a, b| a.delivered == b.delivered);
+        let longest_rest = rests.map(|rest| rest[rest.len() - 1].time - rest[0].time).max()?;
+        let is_steady = longest_rest < time / MIN_STEPS as u32
+            && apart(rate(first, middle), rate(middle, last)) < LARGE_CHANGE;
+        let is_gaining = delivered as f64 > GAINING * last.ingested.saturating_sub(first.ingested) as f64;
+        let is_falling_behind = is_steady && !is_gaining && time >= WINDOW;
+        Some(Pace { rate: rate(first, last), is_steady, is_falling_behind })
     }
 
     fn has_lagged(&self, time: Duration, seconds: f64) -> bool {

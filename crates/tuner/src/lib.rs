@@ -4,7 +4,8 @@
 //!
 //! - `model` gathers the rates that nodes report ([`Service`]), names the slow ones, and corrects the compiler's costs.
 //! - `flow` says how fast the stream comes and goes, and whether the plan holds it back.
-//! - `switching` searches for a better plan, proposes it once that is worth its cost, and gives up on nodes that crawl.
+//! - `switching` searches for a better plan, proposes it once that is worth its cost, tries others while the stream falls
+//!   behind, and gives up on nodes that crawl.
 
 mod flow;
 mod model;

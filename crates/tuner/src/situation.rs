@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use retune_compiler::{Compiled, Epoch, Machines, NodeId, Proposal};
+use retune_graph::StageId;
+use serde::{Deserialize, Serialize};
 
 pub struct Situation<'a> {
     pub now: Duration,
@@ -16,6 +18,8 @@ pub struct Situation<'a> {
     pub plan: &'a Compiled,
     /// The position from which it serves.
     pub cut: u64,
+    /// Whether the last switch has yet to be kept or undone. Until then only a rescue can follow it.
+    pub is_on_probation: bool,
     /// Positions: all input before the first is acknowledged, and all output before the second is delivered.
     pub ingested: u64,
     pub delivered: u64,
@@ -31,6 +35,28 @@ pub struct Estimate {
     /// As predicted when it began, from what other plans had cost.
     pub forecast: f64,
     pub present: f64,
+    pub evidence: Evidence,
+}
+
+/// What a figure for a plan's capacity rests on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Evidence {
+    /// Too little: the figure may be wrong by any factor.
+    #[default]
+    Unknown,
+    /// Costs that were measured under a load like it.
+    Forecast,
+    /// The plan has run flat out on these nodes.
+    Measured,
+}
+
+/// What one kernel has lately taken, on all nodes together.
+#[derive(Clone, Debug)]
+pub struct KernelLoad {
+    /// Empty for all that is no stage's, which is mostly moving and storing data.
+    pub stages: Vec<StageId>,
+    pub cores: f64,
 }
 
 #[derive(Debug)]

@@ -8,7 +8,7 @@ use retune_graph::Graph;
 use crate::flow::Flow;
 use crate::model::Model;
 use crate::switching::{MIN_USUAL_LINK, Switching};
-use crate::{Decision, Estimate, Situation, Slowness, Usage};
+use crate::{Decision, Estimate, KernelLoad, Situation, Slowness, Usage};
 
 /// The time between decisions, and that after a sign of trouble.
 const INTERVAL: Duration = Duration::from_millis(500);
@@ -87,7 +87,12 @@ impl Tuner {
         self.model.dependable(known)
     }
 
-    /// Of each of its cores, once it has been timed. A median node with a core to itself has 1.
+    /// Where the processor time of all nodes has lately gone, the dearest kernel first.
+    pub fn loads(&self) -> Vec<KernelLoad> {
+        self.model.loads()
+    }
+
+    /// Of each of its cores, once it has been timed. The median node has 1.
     pub fn speed(&self, node: NodeId) -> Option<f64> {
         self.model.speed(node)
     }
@@ -130,25 +135,23 @@ impl Tuner {
             self.model.hurry();
         }
         // Before learning, so that a new plan's forecast owes nothing to its own timings.
-        self.revise_estimate(at);
+        let has_timings = self.has_timings();
+        let first_forecast = || predict(at.plan, &self.model.present(&at.machines)).rate;
+        let forecast =
+            has_timings.then(|| self.estimate(at.epoch).map_or_else(first_forecast, |it| it.forecast));
         self.model.learn(at, self.switching.is_settled(at.now), self.flow.is_behind(self.model.transit()));
-        let delivery = self.model.bytes(self.flow.recent_delivery());
+        let standing = self.switching.measure(at, &self.model, &self.flow);
+        let (present, evidence) = (self.model.bytes(standing.limit()), standing.evidence(at, &self.model));
+        self.estimate = forecast.map(|forecast| (at.epoch, Estimate { forecast, present, evidence }));
         let could_act = !at.paused || self.model.usual_link().is_some_and(|usual| usual >= MIN_USUAL_LINK);
         let far_below = if at.paused { FAR_BELOW_IF_PAUSED } else { FAR_BELOW };
         self.is_far_below_forecast = could_act
             && is_slipping
-            && self.estimate(at.epoch).is_some_and(|it| delivery < far_below * it.present);
+            && has_timings
+            && standing.recent_delivery < far_below * standing.modelled;
         if interruption.is_some() {
             return interruption;
         }
-        self.switching.decide(at, &self.model, &self.flow)
-    }
-
-    fn revise_estimate(&mut self, at: &Situation) {
-        if self.model.has_timed_any() || self.estimate.is_some() {
-            let present = predict(at.plan, &self.model.present(&at.machines)).rate;
-            let forecast = self.estimate(at.epoch).map_or(present, |old| old.forecast);
-            self.estimate = Some((at.epoch, Estimate { forecast, present }));
-        }
+        self.switching.decide(at, &self.model, &standing)
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use retune_compiler::Epoch;
+use retune_graph::StageId;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Usage {
@@ -55,6 +56,8 @@ pub struct Meters {
     /// Of the whole process.
     pub processor: Duration,
     pub workers: WorkerTime,
+    /// The dearest stages. These counters start again with each plan.
+    pub stages: Vec<StageTime>,
     pub resident_bytes: u64,
     pub received_bytes: u64,
     pub sent_bytes: u64,
@@ -62,7 +65,17 @@ pub struct Meters {
     pub disk_busy: Duration,
 }
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct StageTime {
+    pub stage: StageId,
+    /// The first of the stages that run as one kernel with it. Their time is measured together, and divided by guess.
+    pub kernel: StageId,
+    pub processor: Duration,
+}
+
 impl Meters {
+    pub const MAX_STAGES: usize = 32;
+
     /// The processor time that went neither to tasks nor to probes. Most of it is the cost of traffic.
     pub fn overhead(&self) -> Duration {
         self.processor.saturating_sub(self.workers.processor).saturating_sub(self.workers.probing)

@@ -6,6 +6,7 @@ import { inputShortfall, showFigures } from "./figures.js";
 import { gatewayTroubles, showGateways } from "./gateways.js";
 import { showGraph } from "./graph.js";
 import { showNodes } from "./nodes.js";
+import { showStages } from "./stages.js";
 import { showTimeline } from "./timeline.js";
 import { showWaterfall } from "./waterfall.js";
 
@@ -93,6 +94,7 @@ async function refresh() {
   showHeader(status, session.right === "control", status.state === "running" && inputShortfall(program, history));
   showFigures(status, history);
   showGraph(program, status.run);
+  showStages(status.run);
   showNodes(status.nodes, session.right === "control");
   showWaterfall(program, status.run, history);
   showCandidates(program, status);

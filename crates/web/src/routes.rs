@@ -39,6 +39,7 @@ const PAGES: &[(&str, &str, &str)] = &[
     page!("/gateways.js", "gateways.js", "text/javascript"),
     page!("/graph.js", "graph.js", "text/javascript"),
     page!("/nodes.js", "nodes.js", "text/javascript"),
+    page!("/stages.js", "stages.js", "text/javascript"),
     page!("/timeline.js", "timeline.js", "text/javascript"),
     page!("/waterfall.js", "waterfall.js", "text/javascript"),
 ];

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use miette::{IntoDiagnostic, Result, WrapErr};
 use retune_compiler::{
-    Compiled, Layout, Machine, Machines, NodeId, PROCESS_BYTES, Proposal, best_where, bytes_text, rate_text,
+    Compiled, Layout, Machine, Machines, NodeId, PROCESS_BYTES, Proposal, best_where, bytes_text, predict,
+    rate_text,
 };
 use retune_stages::chain::Variant;
 
@@ -89,6 +90,10 @@ impl Plan {
         if self.dot {
             return print(&proposal.compiled.dot());
         }
+        // After the choice, which must not depend on a timing.
+        let corrections = retune_exec::time_written(&graph, &Vec::from_iter(graph.planned_stages()));
+        let machines = Machines { corrections, ..machines };
+        let proposal = Proposal { prediction: predict(&proposal.compiled, &machines), ..proposal };
         print(&format!("{heading}\n\n{proposal}\n{}", self.assumptions(&machines)))
     }
 
@@ -116,9 +121,15 @@ impl Plan {
             "no node pauses, slows down or fails, and the bottleneck is never idle".into(),
         ];
         let list: String = lines.iter().map(|line| format!("  - {line}\n")).collect();
+        let measured = match machines.corrections.len() {
+            0 => "Nothing was measured".into(),
+            1 => "Only one written stage was timed, on this machine".into(),
+            count => format!("Only {count} written stages were timed, on this machine"),
+        };
         format!(
-            "Nothing was measured. The prediction assumes that:\n{list}\
-             So the rate is a ceiling. `retune bench` measures what a cluster sustains.\n"
+            "{measured}. The prediction assumes that:\n{list}\
+             So the rate is an estimate: what a cluster sustains is not known until it runs. \
+             `retune bench` measures it.\n"
         )
     }
 

@@ -2,7 +2,8 @@
 
 use miette::{IntoDiagnostic, Result};
 use retune_client::status::{
-    self, GatewayStatus, LevelFault, NodeStatus, RunStatus, StoreMember, StoreMemberState, UnusableSender,
+    self, Evidence, GatewayStatus, LevelFault, NodeStatus, RunStatus, StageLoad, StoreMember,
+    StoreMemberState, UnusableSender,
 };
 
 use crate::cluster::ClusterArgs;
@@ -93,7 +94,12 @@ fn summary(run: &RunStatus) -> Vec<String> {
         ),
         format!("positions: confirmed {}, acknowledged {}, admitted {}", run.floor, run.ingested, run.limit),
     ];
-    lines.extend(run.capacity.map(|rate| format!("the plan can carry about {}/s", bytes(rate as u64))));
+    lines.extend(run.capacity.map(|rate| match run.evidence {
+        Evidence::Measured => format!("the plan can carry {}/s, as measured flat out", bytes(rate as u64)),
+        Evidence::Forecast => format!("the plan can carry about {}/s", bytes(rate as u64)),
+        Evidence::Unknown => "what the plan can carry is not known under this load".into(),
+    }));
+    lines.extend(time_by_stage(&run.stage_loads));
     lines.extend(run.horizon.map(|horizon| format!("tables are final before position {horizon}")));
     lines.extend(
         run.plans.iter().map(|plan| format!("epoch {} from {}: {}", plan.epoch, plan.cut, plan.summary)),
@@ -121,6 +127,22 @@ fn summary(run: &RunStatus) -> Vec<String> {
     lines.extend(run.gateways.iter().flat_map(gateway_trouble));
     lines.extend(run.fault.iter().map(|fault| format!("halted: {fault}")));
     lines
+}
+
+/// `--json` lists more.
+const MAX_LISTED_KERNELS: usize = 8;
+
+fn time_by_stage(loads: &[StageLoad]) -> Option<String> {
+    let total = Some(loads.iter().map(|load| load.cores).sum::<f64>()).filter(|&total| total > 0.0)?;
+    let parts = loads.iter().take(MAX_LISTED_KERNELS).map(|StageLoad { stages, cores }| {
+        let name = match &stages[..] {
+            [] => "moving data".into(),
+            [first, _, _, _, .., last] => format!("{first} + {} more + {last}", stages.len() - 2),
+            _ => stages.join(" + "),
+        };
+        format!("{name} {:.0}%", 100.0 * cores / total)
+    });
+    Some(format!("{total:.2} cores are at work: {}", Vec::from_iter(parts).join(", ")))
 }
 
 /// An antenna is named if less of it arrives. The dashboard and the alert have the same limit.

@@ -62,7 +62,7 @@ fn a_saved_plan_is_predicted_as_it_was_made() {
         assert!(plan(&format!("--from {file}")).unwrap().lines().skip(1).eq(made.lines().skip(1)));
     }
     let assumptions = plan("--link 300MB/s").unwrap().split_once("assumes").unwrap().1.to_owned();
-    assert!(assumptions.contains("link carries 300") && assumptions.contains("ceiling"), "{assumptions}");
+    assert!(assumptions.contains("link carries 300") && assumptions.contains("an estimate"), "{assumptions}");
     assert!(plan("--dot").unwrap().starts_with("digraph"));
     assert!(plan("--memory 1MB").unwrap_err().contains("memory"));
     assert!(plan("--layout sideways").unwrap_err().contains("corner-turn"));

@@ -1,6 +1,6 @@
 //! What an average unit of a piece does, found by naming real tasks, so that history and look-ahead count.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -61,19 +61,47 @@ pub(crate) fn seconds_per_position(graph: &Graph, stages: &[StageId], machines: 
 }
 
 pub(crate) fn seconds_of_slice(graph: &Graph, stages: &[StageId], slice: &Slice, machines: &Machines) -> f64 {
-    let seconds =
-        |segment: &Segment| firing_seconds(graph, segment, slice, machines) * ratio(graph[segment.last()].rate);
+    let seconds = |segment: &Segment| {
+        firing_seconds(graph, segment, slice, machines) * ratio(graph[segment.last()].rate)
+    };
     segments(graph, stages, slice, &[]).iter().map(seconds).sum()
 }
 
+/// The same for each stage of one slice of a piece.
+pub fn seconds_by_stage(
+    graph: &Graph,
+    stages: &[StageId],
+    slice: &Slice,
+    machines: &Machines,
+) -> BTreeMap<StageId, f64> {
+    let mut all = BTreeMap::new();
+    for segment in segments(graph, stages, slice, &[]) {
+        let rate = ratio(graph[segment.last()].rate);
+        all.extend(firing_parts(graph, &segment, slice, machines).map(|(stage, part)| (stage, part * rate)));
+    }
+    all
+}
+
 fn firing_seconds(graph: &Graph, segment: &Segment, slice: &Slice, machines: &Machines) -> f64 {
+    firing_parts(graph, segment, slice, machines).map(|(_, seconds)| seconds).sum()
+}
+
+/// One kernel's time cannot be measured stage by stage, so each correction counts by its stage's size.
+fn firing_parts(
+    graph: &Graph,
+    segment: &Segment,
+    slice: &Slice,
+    machines: &Machines,
+) -> impl Iterator<Item = (StageId, f64)> {
     let last = &graph[segment.last()];
     let fraction = last.writes.first().map_or(1.0, |write| fraction(graph, write.stream, slice));
     let claimed = segment.recipe.as_ref().map_or(last.op.seconds() * fraction, |recipe| recipe.seconds());
-    // One kernel's time cannot be measured stage by stage, so each correction counts by its stage's size.
     let size = |stage: StageId| (graph[stage].op.seconds() * ratio(graph[stage].rate)).max(f64::MIN_POSITIVE);
-    let corrected: f64 = segment.stages.iter().map(|&stage| size(stage) * machines.correction(stage)).sum();
-    claimed * (corrected / segment.stages.iter().map(|&stage| size(stage)).sum::<f64>())
+    let total: f64 = segment.stages.iter().map(|&stage| size(stage)).sum();
+    segment
+        .stages
+        .iter()
+        .map(move |&stage| (stage, claimed * (size(stage) / total) * machines.correction(stage)))
 }
 
 /// How much of each token of `stream` a slice covers.

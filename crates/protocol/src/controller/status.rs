@@ -199,6 +199,8 @@ impl Controller {
             tuning: view.plans.tune,
             capacity: self.switcher.estimate(self.observed()).map(|estimate| estimate.present),
             forecast: self.switcher.estimate(self.observed()).map(|estimate| estimate.forecast),
+            evidence: self.switcher.estimate(self.observed()).map(|it| it.evidence).unwrap_or_default(),
+            stage_loads: self.switcher.stage_loads(graph),
             plans: plans.collect(),
             preparing: view
                 .plans

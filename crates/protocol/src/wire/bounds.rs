@@ -13,7 +13,9 @@ use serde::Serialize;
 use crate::model::block::{Item, Key};
 use crate::model::deals::MAX_SPARED;
 use crate::model::view::{Adopted, Amendment, Amendments, CANDIDATES, MAX_JURORS, Profile, Run, TableEntry};
-use crate::wire::report::{AwaitedState, ClientReport, ConsumerReport, NodeReport, SourceReport, Waiting};
+use crate::wire::report::{
+    AwaitedState, ClientReport, ConsumerReport, Meters, NodeReport, SourceReport, Waiting,
+};
 use crate::wire::request::{Addition, NodeSelection, Request, Submission, Switch, Target};
 use crate::{Footprint, Message, ValueRequest, Via};
 
@@ -278,6 +280,7 @@ fn check_node_report(report: &NodeReport) -> Checked {
     check_frame(report.exposed_until)?;
     let awaited = report.awaited_state.as_ref().map_or(0, |it| it.stages.len());
     at_most("the number of stages that a snapshot waits for", awaited, AwaitedState::MAX_STAGES)?;
+    at_most("the number of stages that are timed", report.usage.meters.stages.len(), Meters::MAX_STAGES)?;
     at_most("the number of blocks with one copy", report.single_copies, MAX_COUNT)?;
     at_most("the number of unreadable blocks", report.unreadable_copies, MAX_COUNT)?;
     report.waiting.iter().try_for_each(check_waiting)

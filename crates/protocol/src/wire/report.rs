@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use retune_compiler::{Circuit, NodeId};
 use retune_graph::{Fault, Position, StageId};
-pub use retune_tuner::{Meters, PieceUsage, Service, Usage, WorkerTime};
+pub use retune_tuner::{Meters, PieceUsage, Service, StageTime, Usage, WorkerTime};
 use serde::{Deserialize, Serialize};
 
 use crate::machine::ms;

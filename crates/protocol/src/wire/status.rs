@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use retune_graph::{Graph, Rectangle};
+pub use retune_tuner::Evidence;
 use serde::{Deserialize, Serialize};
 
 use crate::model::view::{ClusterVersion, Versions};
@@ -118,9 +119,13 @@ pub struct RunStatus {
     /// The longest delay of any subscription that is not best-effort.
     pub delay_seconds: f64,
     pub tuning: bool,
-    /// Bytes of input a second that the newest plan can carry by the tuner's model: now, and as forecast when it began.
+    /// Bytes of input a second that the newest plan can carry: now, and as forecast when it began.
     pub capacity: Option<f64>,
     pub forecast: Option<f64>,
+    /// What `capacity` rests on.
+    pub evidence: Evidence,
+    /// Where the processor time of all nodes has gone in the last few seconds, the dearest first.
+    pub stage_loads: Vec<StageLoad>,
     pub plans: Vec<PlanStatus>,
     /// The epoch that nodes are preparing, if a switch is under way.
     pub preparing: Option<Epoch>,
@@ -155,6 +160,13 @@ pub struct SupplierStatus {
     pub sources: Vec<usize>,
     /// By how much it trails the median supplier.
     pub late_seconds: f64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StageLoad {
+    /// Several if they run as one kernel. None for all other work, which is mostly moving and storing data.
+    pub stages: Vec<String>,
+    pub cores: f64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -311,7 +323,7 @@ pub struct NodeStatus {
     pub report_age_seconds: Option<f64>,
     /// Its part of the frames that were dealt in the last few seconds.
     pub share: f64,
-    /// As measured, where a median node with a core to itself has 1.
+    /// As measured, where the median node has 1.
     pub speed: Option<f64>,
     /// `processor`, `link` or `disk`, for as long as one of them counts as slow.
     pub blame: Option<String>,

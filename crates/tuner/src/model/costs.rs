@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use retune_compiler::{Compiled, Machines, Prediction, Prices};
+use retune_compiler::{Compiled, Machines, Prediction, Prices, seconds_by_stage};
 use retune_graph::StageId;
+
+use super::profile::Profile;
 
 /// A stage's claim may be wrong by nearly any factor. This bound only keeps the arithmetic finite.
 const STAGE_RANGE: f64 = 1e6;
@@ -59,19 +61,30 @@ impl Costs {
         self.stages.retain(|stage, _| graph.stages.get(stage.0).is_some());
     }
 
-    /// `measured` gives a piece's processor seconds for one position of the units that ran.
-    pub fn learn_stages(
+    /// `measured` gives a piece's processor seconds for one position of the units that ran, and `profile` how they divide
+    /// among its stages. `predicted` was made for `machines`.
+    pub(super) fn learn_stages(
         &mut self,
         plan: &Compiled,
-        predicted: &Prediction,
+        (predicted, machines): (&Prediction, &Machines),
+        profile: &Profile,
         measured: impl Fn(usize) -> Option<f64>,
     ) {
         for (index, (piece, &guess)) in plan.plan.pieces.iter().zip(&predicted.piece_seconds).enumerate() {
             let Some(seconds) = measured(index).filter(|_| guess > 0.0) else { continue };
-            let seconds = seconds * predicted.piece_busy[index];
+            let of_piece = seconds * predicted.piece_busy[index] / guess;
+            let shard = piece.crew.teams().first().and_then(|team| team.shards.first());
+            let slice = shard.map(|shard| shard.slice.clone()).unwrap_or_default();
+            let guesses = seconds_by_stage(&plan.graph, &piece.stages, &slice, machines);
+            let timed =
+                |stage: StageId| profile.seconds(stage).zip(guesses.get(&stage).filter(|it| it.is_normal()));
+            let all = piece.stages.iter().filter_map(|&stage| timed(stage));
+            let (all_seconds, all_guesses) = all.fold((0.0, 0.0), |sums, it| (sums.0 + it.0, sums.1 + it.1));
             for &stage in &piece.stages {
+                let of_stage =
+                    timed(stage).map_or(1.0, |(own, guess)| own / all_seconds * all_guesses / guess);
                 let correction = self.stages.entry(stage).or_insert(1.0);
-                *correction = (*correction * seconds / guess).clamp(STAGE_RANGE.recip(), STAGE_RANGE);
+                *correction = (*correction * of_piece * of_stage).clamp(STAGE_RANGE.recip(), STAGE_RANGE);
             }
         }
     }

@@ -5,11 +5,12 @@ mod costs;
 mod efficiency;
 mod level;
 mod node;
+mod profile;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use retune_compiler::{Machine, Machines, NodeId, predict, rate_text};
+use retune_compiler::{Machine, Machines, NodeId, predict, rate_text, seconds_by_stage};
 use retune_graph::Graph;
 
 pub(crate) use self::costs::Costs;
@@ -18,8 +19,9 @@ use self::level::Level;
 pub(crate) use self::level::{LARGE_CHANGE, MEMORY, NOISE};
 pub use self::node::{Cause, Slowness};
 use self::node::{NodeModel, Norms, Rates, Timing};
+use self::profile::Profile;
 use crate::numbers::{apart, median};
-use crate::{Situation, Usage};
+use crate::{KernelLoad, Situation, Usage};
 
 /// Input comes in bursts, so a link cannot be kept full. This part of its rate is what clusters were seen to use.
 const USABLE_LINK: f64 = 0.85;
@@ -27,11 +29,17 @@ const USABLE_LINK: f64 = 0.85;
 /// While output slips, a large fall is believed after so many reports. A pause spoils fewer.
 const URGENT_SAMPLES: usize = 3;
 
+/// How far each decision moves the part of the nodes at which tasks wait for a core.
+const QUEUE_SMOOTHING: f64 = 0.2;
+
 #[derive(Clone)]
 pub(crate) struct Model {
     nodes: BTreeMap<NodeId, NodeModel>,
     norms: Norms,
     costs: Costs,
+    profile: Profile,
+    /// The part of the nodes at which tasks have lately waited for a core.
+    queueing: f64,
     /// Bytes of input in one position.
     position_bytes: f64,
     transit: f64,
@@ -46,8 +54,8 @@ impl Model {
         let position_bytes: f64 = inputs
             .map(|input| input.shape.bytes() as f64 * input.rate.count as f64 / input.rate.per as f64)
             .sum();
-        let (nodes, norms, costs, overhead) = Default::default();
-        Model { nodes, norms, costs, position_bytes, transit: 0.0, overhead, delivered: 0 }
+        let (nodes, norms, costs, profile, queueing, overhead) = Default::default();
+        Model { nodes, norms, costs, profile, queueing, position_bytes, transit: 0.0, overhead, delivered: 0 }
     }
 
     pub fn observe(&mut self, now: Duration, id: NodeId, usage: &Usage) {
@@ -59,6 +67,7 @@ impl Model {
         self.overhead.seconds +=
             usage.meters.overhead().as_secs_f64() - node.latest().meters.overhead().as_secs_f64();
         self.overhead.stored_bytes += usage.disk_bytes.saturating_sub(node.latest().disk_bytes) as f64;
+        self.profile.record(now, &node.latest().meters, &usage.meters);
         node.observe(now, usage, &self.norms);
     }
 
@@ -79,7 +88,12 @@ impl Model {
 
     /// Prices are learnt only while `is_settled`, since building kernels is no cost of traffic.
     pub fn learn(&mut self, at: &Situation, is_settled: bool, is_behind: bool) {
+        let known = self.costs.apply(at.machines.clone());
+        self.set_handicaps(at, &known);
         let nodes = || at.machines.nodes.iter().filter_map(|node| self.nodes.get(&node.id));
+        let queueing =
+            nodes().filter(|node| node.latest().queue > 0).count() as f64 / known.nodes.len() as f64;
+        self.queueing += QUEUE_SMOOTHING * (queueing - self.queueing);
         let mut timings: BTreeMap<_, Vec<Timing>> = BTreeMap::new();
         for (piece, timing) in nodes().flat_map(NodeModel::timings) {
             timings.entry(piece).or_default().push(timing);
@@ -90,7 +104,7 @@ impl Model {
         let frame_bytes = self.position_bytes * at.plan.graph.frame as f64;
         self.nodes.values_mut().for_each(|node| node.compare(rates, frame_bytes, is_behind));
 
-        let predicted = predict(at.plan, &self.costs.apply(at.machines.clone()));
+        let predicted = predict(at.plan, &known);
         let speed = rates.speed.unwrap_or(1.0);
         let cores = median(at.machines.nodes.iter().map(|node| node.cores as f64)).unwrap_or(1.0);
         // A node stores two frames for each that it computes.
@@ -103,7 +117,7 @@ impl Model {
             seconds * piece.span as f64 / shards as f64
         });
         self.transit = units.sum::<f64>() / speed;
-        self.costs.learn_stages(at.plan, &predicted, |piece| {
+        self.costs.learn_stages(at.plan, (&predicted, &known), &self.profile, |piece| {
             Some(self.norms.timings.get(&(at.epoch, piece))?.cost)
         });
         // From one delivery to the next, however long an integration takes.
@@ -115,6 +129,42 @@ impl Model {
                 self.costs.learn_prices(&predicted, self.position_bytes, &overhead);
             }
         }
+    }
+
+    /// So that a node with an awkward slice of a sequential piece is not taken for a slow one.
+    fn set_handicaps(&mut self, at: &Situation, known: &Machines) {
+        let graph = &*at.plan.graph;
+        for (index, piece) in at.plan.plan.pieces.iter().enumerate().filter(|it| at.plan.is_sequential(it.0))
+        {
+            let (shape, mut by_size) =
+                (&graph[graph[piece.stages[0]].writes[0].stream].shape, BTreeMap::new());
+            let shards = piece.crew.teams().iter().flat_map(|team| &team.shards).map(|shard| {
+                let size = shape.region(&shard.slice).elements();
+                let seconds = || seconds_by_stage(graph, &piece.stages, &shard.slice, known).values().sum();
+                (
+                    shard.nodes[0],
+                    size as f64 / shape.elements() as f64,
+                    *by_size.entry(size).or_insert_with(seconds),
+                )
+            });
+            let shards: Vec<(NodeId, f64, f64)> = shards.collect();
+            let total: f64 = shards.iter().map(|&(.., seconds)| seconds).sum();
+            for (node, part, seconds) in shards {
+                let handicap = seconds / total / part;
+                if let Some(node) = self.nodes.get_mut(&node).filter(|_| handicap.is_normal()) {
+                    node.set_handicap((at.epoch, index), handicap);
+                }
+            }
+        }
+    }
+
+    pub fn loads(&self) -> Vec<KernelLoad> {
+        self.profile.loads()
+    }
+
+    /// Whether tasks wait for a core at most nodes, most of the time.
+    pub fn are_cores_full(&self) -> bool {
+        self.queueing > 0.5
     }
 
     /// `known` with the rates that its nodes have now.
@@ -198,8 +248,9 @@ impl Model {
         (0..at.plan.plan.pieces.len()).all(|piece| self.norms.timings.contains_key(&(at.epoch, piece)))
     }
 
+    /// Against the median node's. Short tasks lose time on their way to a core, on sound nodes too.
     pub fn speed(&self, node: NodeId) -> Option<f64> {
-        self.nodes.get(&node)?.rates(Level::present).speed
+        Some(self.nodes.get(&node)?.rates(Level::present).speed? / self.norms.rates.speed?)
     }
 
     pub fn slowness(&self, node: NodeId) -> Option<Slowness> {

@@ -47,10 +47,6 @@ pub(super) struct Timing {
 }
 
 impl Timing {
-    fn of(piece: &PieceUsage) -> Timing {
-        Timing { cost: piece.cost, size: piece.work / piece.tasks.max(1) as f64 }
-    }
-
     /// The median of each figure. Of two nodes, the faster sets the cost.
     pub fn usual(all: &[Timing]) -> Option<Timing> {
         Some(Timing {
@@ -132,6 +128,8 @@ pub(super) struct NodeModel {
     /// Of the link and of the disk.
     contrasts: [Contrast; 2],
     efficiency: Efficiency,
+    /// How much dearer its slice of a piece is than the others, for its size. Part of a vector takes as long as a whole one.
+    handicaps: BTreeMap<PieceId, f64>,
     /// Until then, the node's own rates for its link and its disk date from when its processor was throttled.
     throttled_until: Duration,
     slowness: Option<Slowness>,
@@ -147,6 +145,7 @@ impl NodeModel {
             disk,
             contrasts: Default::default(),
             efficiency: Efficiency::default(),
+            handicaps: BTreeMap::new(),
             throttled_until: Duration::ZERO,
             slowness: None,
         }
@@ -181,7 +180,19 @@ impl NodeModel {
 
     pub fn timings(&self) -> impl Iterator<Item = (PieceId, Timing)> {
         let timed = self.latest.pieces.iter().filter(|piece| piece.cost > 0.0);
-        timed.map(|piece| ((piece.epoch, piece.piece), Timing::of(piece)))
+        timed.map(|piece| ((piece.epoch, piece.piece), self.timing(piece)))
+    }
+
+    pub fn set_handicap(&mut self, piece: PieceId, handicap: f64) {
+        self.handicaps.retain(|&(epoch, _), _| {
+            epoch == piece.0 || self.latest.pieces.iter().any(|it| it.epoch == epoch)
+        });
+        self.handicaps.insert(piece, handicap);
+    }
+
+    fn timing(&self, piece: &PieceUsage) -> Timing {
+        let handicap = self.handicaps.get(&(piece.epoch, piece.piece)).unwrap_or(&1.0);
+        Timing { cost: piece.cost / handicap, size: piece.work / piece.tasks.max(1) as f64 }
     }
 
     pub fn observe(&mut self, now: Duration, usage: &Usage, norms: &Norms) {
@@ -237,7 +248,7 @@ impl NodeModel {
     /// one took. Much smaller tasks than the median node's are left out, since they are dearer on any processor.
     fn new_work(&self, usage: &Usage, norms: &Norms) -> (f64, f64) {
         let timed = usage.pieces.iter().filter(|piece| piece.tasks >= MIN_TASKS).filter_map(|piece| {
-            let (own, usual) = (Timing::of(piece), norms.timings.get(&(piece.epoch, piece.piece))?);
+            let (own, usual) = (self.timing(piece), norms.timings.get(&(piece.epoch, piece.piece))?);
             let old = self.latest.pieces.iter().find(|it| (it.epoch, it.piece) == (piece.epoch, piece.piece));
             let work = (piece.work - old?.work).max(0.0);
             (own.size >= MIN_TASK_SIZE * usual.size).then_some((work * usual.cost, work * own.cost))

@@ -1,26 +1,28 @@
 //! When to switch plans. The rule is that of ski rental: switch once staying has lost as much as a switch costs.
 //!
 //! So a large gain is taken within seconds, a small one only if it lasts, and one that comes and goes is never taken.
-//! But a plan that cannot carry the load is left at once.
+//! But a plan that cannot carry the load is left at once, and if the model sees nothing better, others are tried.
 
 mod lessons;
 mod rescue;
 mod search;
 mod shortlist;
 mod standing;
+mod trials;
 
 use std::time::Duration;
 
 use retune_compiler::{Choices, Epoch, Machines, Proposal, predict};
 
-use self::lessons::{Lessons, structure};
+use self::lessons::{Lessons, Veteran, structure};
 pub(crate) use self::rescue::MIN_USUAL_LINK;
 use self::search::{Candidate, MODEL_ERROR, change, search};
 use self::shortlist::Shortlist;
-use self::standing::Standing;
+pub(crate) use self::standing::Standing;
+use self::trials::{Trials, waits_for_input};
 use crate::flow::{Flow, WINDOW};
-use crate::model::{LARGE_CHANGE, MEMORY, Model, NOISE, are_alike};
-use crate::numbers::{percent, since};
+use crate::model::{Costs, LARGE_CHANGE, MEMORY, Model, NOISE, are_alike};
+use crate::numbers::{apart, percent, since};
 use crate::{Action, Decision, Situation};
 
 /// A switch must repay its cost within this time.
@@ -36,8 +38,8 @@ const OPERATOR_HOLD: Duration = Duration::from_secs(30);
 /// While there is reason to search, plans are searched this often: with no gain in sight, and with one.
 const SEARCH_INTERVAL: Duration = Duration::from_secs(2);
 const QUICK_SEARCH_INTERVAL: Duration = Duration::from_millis(400);
-/// A plan that was never driven to its limit is taken to be good for this part of what the model gave it.
-const SURELY_DELIVERED: f64 = 0.8;
+/// A plan's pace counts from this long after it has taken over, when its pipeline has filled.
+const FILLING_TIME: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Default)]
 pub(crate) struct Switching {
@@ -59,17 +61,39 @@ pub(crate) struct Switching {
     untold: Option<Asked>,
     /// The switch that brought the present plan, if it was asked for here.
     present: Option<Asked>,
+    /// What the model has given the present plan, but for noise, and since when. A pace across a change is of no use.
+    level: Option<(f64, Duration)>,
+    /// The part of its modelled rate that a plan last delivered, unless something of its own held it back. The model leaves
+    /// out waiting, and the next plan will wait about as much.
+    realised: Option<f64>,
+    /// When a plan to try was last sought in vain, and why.
+    untried: Option<(Duration, &'static str)>,
     lessons: Lessons,
     shortlist: Shortlist,
+    trials: Trials,
 }
 
 #[derive(Clone)]
 struct Asked {
     time: Duration,
-    structure: Choices,
+    /// What is not to be proposed again, if it fails.
+    blame: Choices,
+    ground: Ground,
     /// Positions a second, of the old plan and of the new.
     before: f64,
     expected: f64,
+    /// The costs on which that rests, and the part of the modelled rate that it is.
+    costs: Costs,
+    realised: f64,
+}
+
+/// Why a plan was chosen.
+#[derive(Clone, Copy, PartialEq)]
+enum Ground {
+    Model,
+    /// On no sure gain. It has yet to show that it beats the old plan.
+    Trial,
+    Measurement,
 }
 
 impl Switching {
@@ -80,7 +104,8 @@ impl Switching {
     /// The plan that was last asked for has been withdrawn.
     pub fn note_withdrawal(&mut self, now: Duration) {
         if let Some(asked) = self.asked.take() {
-            self.shortlist.strike(now, asked.structure, false);
+            self.shortlist.strike(now, asked.blame);
+            self.trials.note_loss(now);
             (self.news, self.verdict) = (None, None);
         }
     }
@@ -98,7 +123,7 @@ impl Switching {
         let asked = self.asked.take();
         if at.epoch != self.epoch {
             (self.began, self.took_over, self.news, self.verdict, self.regret) = Default::default();
-            (self.epoch, self.present) = (at.epoch, asked.clone());
+            (self.epoch, self.present, self.level, self.untried) = (at.epoch, asked.clone(), None, None);
             interruption = self.untold.take().map(|_| "another plan came");
             if let Some(asked) = asked {
                 self.cost = Some(f64::midpoint(self.cost(), since(at.now, asked.time)).max(FIRST_COST / 2.0));
@@ -134,78 +159,158 @@ impl Switching {
         has_passed(self.took_over, SETTLING_TIME + WINDOW, now)
     }
 
-    pub fn decide(&mut self, at: &Situation, model: &Model, flow: &Flow) -> Option<Decision> {
-        if !self.is_settled(at.now) && !flow.is_slipping(model.transit()) {
+    /// How the present plan is doing. It learns from that, also while it is paused.
+    pub fn measure(&mut self, at: &Situation, model: &Model, flow: &Flow) -> Standing {
+        let mut standing = Standing::new(at, model, flow);
+        let modelled = standing.modelled;
+        self.trials.follow(at.now, &standing);
+        self.level.take_if(|&mut (old, _)| apart(old, modelled) >= LARGE_CHANGE);
+        let (_, changed) = *self.level.get_or_insert((modelled, at.now));
+        if let Some(start) = self.took_over.filter(|_| model.has_timed(at)) {
+            let is_overdue = self.is_measured(at.now) && self.lessons.realised(at.plan, modelled).is_none();
+            let pace = flow.pace(changed.max(start + FILLING_TIME), model.transit());
+            // A plan of ours whose output stays uneven must be judged all the same.
+            standing.pace = pace.filter(|pace| pace.is_steady || (is_overdue && self.present.is_some()));
+            let shown =
+                if self.present.is_none() || self.is_measured(at.now) { standing.delivery } else { 0.0 };
+            let delivery = standing.pace.map_or(shown, |pace| pace.rate);
+            self.lessons.learn(at.plan, model.costs(), modelled, delivery, standing.pace.is_some());
+        }
+        standing.realised = self.lessons.realised(at.plan, modelled);
+        self.realised = standing.realised.filter(|&it| apart(it, 1.0) < LARGE_CHANGE).or(self.realised);
+        standing
+    }
+
+    pub fn decide(&mut self, at: &Situation, model: &Model, standing: &Standing) -> Option<Decision> {
+        if !self.is_settled(at.now) && !standing.is_slipping {
             return None;
         }
-        let standing = Standing::new(at, model, flow);
         let decision = |action, why: String| Decision {
             action,
             reason: format!("{}. {why}", standing.describe(at, model)),
         };
         if at.paused {
-            let (_, slow) = standing.is_lagging.then(|| rescue::abandon(at, model, &standing))??;
+            let (_, slow) = standing.is_lagging.then(|| rescue::abandon(at, model, standing))??;
             return Some(decision(
                 Action::Bypass(slow),
                 "The slow nodes are routed round, as failed ones are".into(),
             ));
         }
         if (at.now >= self.held_until || standing.is_lagging)
-            && let Some((proposal, slow)) = rescue::abandon(at, model, &standing)
+            && let Some((proposal, slow)) = rescue::abandon(at, model, standing)
         {
-            let rate = model.rate_text(self.ask(at, &standing, &proposal));
-            let why =
-                format!("The slow nodes give up their shards at once, and the plan should then carry {rate}");
+            let expected = self.forecast(standing, &proposal);
+            self.ask(at, (model, standing), &proposal, expected, Ground::Model);
+            let rate = model.rate_text(expected);
+            let why = format!(
+                "The slow nodes give up their shards at once, and the model's guess for the plan is then {rate}"
+            );
             return Some(decision(Action::Abandon(Box::new(proposal), slow), why));
         }
         if !self.is_settled(at.now) {
             return None;
         }
-        if let Some(reason) = self.outcome(at, model, &standing) {
+        if let Some(reason) = self.outcome(at, model, standing) {
             return Some(Decision { action: Action::SwitchSeen, reason });
         }
         let is_timed = model.has_timed(at) || has_passed(self.began, TIMING_TIMEOUT, at.now);
-        let is_idle = flow.demand() == 0.0 && !standing.is_behind;
-        if (self.untold.is_some() && !standing.is_short()) || !is_timed || is_idle {
+        let is_idle = standing.demand() == 0.0 && !standing.is_behind;
+        let is_on_trial = self.untold.as_ref().map(|it| it.ground == Ground::Trial);
+        if is_on_trial.is_some_and(|is_on_trial| is_on_trial || !standing.is_short()) || !is_timed || is_idle
+        {
             return None;
         }
         self.shortlist.follow(at.now, model.dependable(&at.machines));
-        Some(match self.weigh(at, model, &standing) {
-            Err(why) => decision(Action::Stay, why),
+        let may_switch = at.now >= self.held_until && !at.is_on_probation;
+        if may_switch
+            && let Some(Veteran { proposal, rate, .. }) = self.better_by_measurement(at, model, standing)
+        {
+            self.ask(at, (model, standing), &proposal, rate, Ground::Measurement);
+            let why = format!("An earlier plan should deliver {}, so it returns", model.rate_text(rate));
+            return Some(decision(Action::Switch(Box::new(proposal)), why));
+        }
+        let why = match self.weigh(at, model, standing) {
             Ok((proposal, offer)) => {
-                let is_at_limit = standing.is_behind && self.is_measured(at.now);
-                let least = if is_at_limit { 0.0 } else { SURELY_DELIVERED };
-                let realised = (standing.delivery / standing.modelled).clamp(least, 1.0);
-                self.lessons.learn(at.now, at.plan, model.costs(), realised);
-                self.ask(at, &standing, &proposal);
-                decision(Action::Switch(Box::new(proposal)), offer)
+                self.ask(at, (model, standing), &proposal, self.forecast(standing, &proposal), Ground::Model);
+                return Some(decision(Action::Switch(Box::new(proposal)), offer));
+            }
+            Err(why) => why,
+        };
+        let is_falling_behind = standing.pace.is_some_and(|pace| pace.is_falling_behind);
+        if !may_switch || !is_falling_behind || self.trials.is_patient(at.now) {
+            return Some(decision(Action::Stay, why));
+        }
+        Some(match self.next_trial(at, model) {
+            Err(untried) => decision(Action::Stay, format!("{untried}. {why}")),
+            Ok((proposal, gain)) => {
+                self.ask(at, (model, standing), &proposal, gain * standing.limit(), Ground::Trial);
+                let (change, gain) = (change(at.plan, &proposal.compiled), percent(gain));
+                let why = format!(
+                    "{change} is tried, since the backlog does not shrink; the model's guess is {gain}"
+                );
+                decision(Action::Switch(Box::new(proposal)), why)
             }
         })
     }
 
-    /// Returns the positions a second that the plan is expected to carry.
-    fn ask(&mut self, at: &Situation, standing: &Standing, Proposal { compiled, .. }: &Proposal) -> f64 {
-        let expected = predict(compiled, &standing.machines).positions_per_second;
-        let before = standing.limit().min(standing.modelled);
-        self.asked = Some(Asked { time: at.now, structure: structure(compiled), before, expected });
-        expected
+    fn next_trial(&mut self, at: &Situation, model: &Model) -> Result<(Proposal, f64), &'static str> {
+        if let Some((_, why)) = self.untried.filter(|&(then, _)| at.now < then + WINDOW) {
+            return Err(why);
+        }
+        let found =
+            self.trials.next(at, (model, &model.upcoming(&at.machines)), &self.lessons, &self.shortlist);
+        found.inspect_err(|&why| self.untried = Some((at.now, why)))
+    }
+
+    /// The positions a second that a plan is expected to carry on the nodes as they are.
+    fn forecast(&self, standing: &Standing, new: &Proposal) -> f64 {
+        predict(&new.compiled, &standing.machines).positions_per_second * self.realised.unwrap_or(1.0)
+    }
+
+    /// `expected` is in positions a second.
+    fn ask(
+        &mut self,
+        at: &Situation,
+        (model, standing): (&Model, &Standing),
+        new: &Proposal,
+        expected: f64,
+        ground: Ground,
+    ) {
+        let blame = Some(structure(&new.compiled)).filter(|it| *it != structure(at.plan));
+        let blame = blame.unwrap_or_else(|| Choices::of(&new.compiled));
+        let before = if standing.is_behind && standing.realised.is_none() {
+            standing.delivery
+        } else {
+            standing.limit()
+        };
+        let (costs, realised) = (
+            model.costs().clone(),
+            expected / predict(&new.compiled, &standing.machines).positions_per_second,
+        );
+        self.asked = Some(Asked { time: at.now, blame, ground, before, expected, costs, realised });
     }
 
     /// How the last switch turned out, once that can be told.
     fn outcome(&mut self, at: &Situation, model: &Model, after: &Standing) -> Option<String> {
         // Plans are weighed again only after this, so a plan that is plainly short of its forecast is told at once.
         let is_plain = self.untold.as_ref().is_some_and(|it| after.modelled * LARGE_CHANGE < it.expected);
-        let is_due = (model.has_timed(at) && (is_plain || self.is_measured(at.now)))
+        let is_due = after.pace.is_some()
+            || (model.has_timed(at) && (is_plain || self.is_measured(at.now)))
             || has_passed(self.began, TIMING_TIMEOUT, at.now);
-        let Asked { before, expected, .. } = self.untold.take_if(|_| is_due)?;
+        let Asked { before, expected, costs, realised, ground, .. } = self.untold.take_if(|_| is_due)?;
+        let (how, limit) = match after.pace {
+            Some(pace) => ("flat out it delivers", pace.rate),
+            None => ("by its own timings it can carry", after.limit()),
+        };
+        // Nodes that have changed meanwhile are no error of the model's.
+        let fair = predict(at.plan, &costs.apply(after.machines.clone())).positions_per_second * realised;
+        if ground != Ground::Measurement {
+            self.trials.note_outcome(limit / fair);
+        }
+        let [expected, last, now] = [expected, before, limit].map(|rate| model.rate_text(rate));
+        let (epoch, gain) = (at.epoch, percent(limit / before));
         Some(format!(
-            "epoch {} was to carry {} where the last carried {}; {} {}, a gain of {}",
-            at.epoch,
-            model.rate_text(expected),
-            model.rate_text(before),
-            if after.is_behind { "flat out it delivers" } else { "by its own timings it can carry" },
-            model.rate_text(after.limit()),
-            percent(after.limit() / before)
+            "epoch {epoch} was to carry {expected} where the last carried {last}; {how} {now}, a gain of {gain}"
         ))
     }
 
@@ -238,14 +343,6 @@ impl Switching {
         if let Some((_, why)) = self.verdict.as_ref().filter(|_| !is_due) {
             self.regret = regret;
             return Err(why.clone());
-        }
-        if standing.is_behind && demand * NOISE > standing.modelled {
-            self.lessons.forget_old(at.now);
-        }
-        if at.now >= changed + WINDOW
-            && let Some(found) = self.better_by_measurement(at, model, standing, &upcoming)
-        {
-            return Ok(found);
         }
         let why = match self.best_by_model(at, model, standing, &upcoming) {
             Err(why) => why,
@@ -297,25 +394,51 @@ impl Switching {
         if are_alike(&hopeful, upcoming) { found } else { best_for(&hopeful).or(found) }
     }
 
-    /// The structure that ran before, if it delivered more than the present one does flat out.
+    /// A plan that has delivered more than the present one does flat out. A trial must beat the others, but any other plan
+    /// gives way only to a plain difference, and to a larger one if the other has lost before.
     fn better_by_measurement(
         &mut self,
         at: &Situation,
         model: &Model,
         standing: &Standing,
-        machines: &Machines,
-    ) -> Option<(Proposal, String)> {
-        let Standing { delivery, ingest, modelled, is_behind, .. } = *standing;
-        if !is_behind || !self.is_measured(at.now) || delivery * LARGE_CHANGE > modelled {
+    ) -> Option<Veteran> {
+        let (pace, machines) = (standing.pace?, model.upcoming(&at.machines));
+        let (modelled, realised) = (predict(at.plan, &machines).positions_per_second, standing.realised?);
+        let limit = modelled * realised;
+        // A pace says little while the nodes change, or input is late. But the verdict on a switch of ours cannot wait for calm.
+        let is_verdict = |it: &Asked| it.ground == Ground::Trial || at.now < it.time + TIMING_TIMEOUT;
+        if !self.present.as_ref().is_some_and(is_verdict)
+            && (waits_for_input(at, model)
+                || at.now < self.last_change(at.now, &machines, standing.demand()) + WINDOW)
+        {
             return None;
         }
-        let (proposal, rate) = self.lessons.predecessor(at.plan, machines)?;
-        let is_better = rate > delivery * MODEL_ERROR || (delivery..rate).contains(&ingest);
-        if !is_better || self.shortlist.has_failed(&proposal.compiled) || (at.obstacle)(&proposal).is_some() {
-            return None;
-        }
-        self.shortlist.strike(at.now, structure(at.plan), true);
-        Some((proposal, format!("The earlier plan should deliver {}, so it returns", model.rate_text(rate))))
+        let is_ours = self.present.is_some();
+        let is_on_trial = self
+            .present
+            .as_mut()
+            .is_some_and(|it| std::mem::replace(&mut it.ground, Ground::Measurement) == Ground::Trial);
+        let is_better = |it: &Veteran| match it {
+            Veteran { has_lost: true, .. } => it.rate > limit * NOISE,
+            Veteran { is_measured: true, .. } => {
+                it.rate > limit * if is_on_trial { 1.0 } else { MODEL_ERROR }
+            }
+            _ => {
+                let kept_up = (pace.rate..it.rate).contains(&standing.ingest);
+                is_ours && realised * LARGE_CHANGE < 1.0 && (it.rate > limit * MODEL_ERROR || kept_up)
+            }
+        };
+        let mut veterans = self.lessons.veterans(at.plan, &machines);
+        veterans.retain(|it| {
+            is_better(it)
+                && !self.shortlist.has_failed(&it.proposal.compiled)
+                && (at.obstacle)(&it.proposal).is_none()
+        });
+        let best = veterans.into_iter().max_by(|a, b| a.rate.total_cmp(&b.rate))?;
+        self.lessons.note_loss();
+        self.shortlist.close(at.now);
+        self.trials.note_loss(at.now);
+        Some(best)
     }
 
     /// When a node or the load last changed by more than noise.

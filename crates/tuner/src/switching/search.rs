@@ -1,11 +1,15 @@
 //! Looks for a plan that the model puts above the present one.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::fmt;
 
-use retune_compiler::{Choices, Compiled, Layout, Machines, Piece, Proposal, best_where, predict};
+use retune_compiler::{
+    Choices, Compiled, Layout, Machines, Piece, Prediction, Proposal, Split, best_where, independent_axes,
+    predict,
+};
 
-use super::lessons::{Lessons, structure};
+use super::lessons::Lessons;
 use super::shortlist::Shortlist;
 use crate::Situation;
 use crate::numbers::percent;
@@ -42,10 +46,9 @@ pub(super) fn search(
     shortlist: &Shortlist,
 ) -> Result<Candidate, String> {
     let plan = at.plan;
-    let (own, to_beat) = (structure(plan), predict(plan, machines).rate);
-    let trust =
-        |new: &Proposal| if structure(&new.compiled) == own { 1.0 } else { lessons.trust(new, machines) };
-    let gain = |new: &Proposal| trust(new) * new.prediction.rate / to_beat;
+    let predicted = predict(plan, machines);
+    let trust = |new: &Proposal| lessons.trust(new, plan, machines);
+    let gain = |new: &Proposal| trust(new) * new.prediction.rate / predicted.rate;
     // To insist on a faster plan would make the search try every combination whenever there is none.
     let obstacle = RefCell::new(None);
     let is_sound = |new: &Proposal| match gain(new) > 1.0 {
@@ -62,7 +65,8 @@ pub(super) fn search(
         best_where(&plan.graph, machines, &Layout::ALL, is_sound).map(|(_, proposal)| proposal),
         Proposal::new(&plan.graph, &Choices::of(plan), machines),
     ];
-    let others = proposals.into_iter().flatten().filter(|new| *new.plan() != *plan.plan && is_sound(new));
+    let proposals = near(plan, machines, &predicted).chain(proposals.into_iter().flatten());
+    let others = proposals.filter(|new| *new.plan() != *plan.plan && is_sound(new));
     let best = others.map(|new| (gain(&new), new)).max_by(|a, b| a.0.total_cmp(&b.0));
     let Some((expected, proposal)) = best.filter(|&(gain, _)| gain > 1.0) else {
         return Err(match obstacle.into_inner() {
@@ -73,6 +77,34 @@ pub(super) fn search(
     let now = trust(&proposal) * predict(&proposal.compiled, present).rate / predict(plan, present).rate;
     let (least, most) = (expected.min(now) / MODEL_ERROR, expected.max(now) * MODEL_ERROR);
     Ok(Candidate { proposal, gain: Gain { expected, least, most } })
+}
+
+/// The present plan with its dearest sequential piece split in other ways, which no layout has: along each of its axes, and
+/// over a third fewer nodes or half as many again.
+pub(super) fn near(
+    plan: &Compiled,
+    machines: &Machines,
+    predicted: &Prediction,
+) -> impl Iterator<Item = Proposal> + use<> {
+    let sequential = (0..plan.plan.pieces.len()).filter(|&piece| plan.is_sequential(piece));
+    let dearest =
+        sequential.max_by(|&a, &b| predicted.piece_seconds[a].total_cmp(&predicted.piece_seconds[b]));
+    let mut found = Vec::new();
+    if let Some(index) = dearest {
+        let (ours, team) = (Choices::of(plan), plan.shard_count(index, 0));
+        for axis in
+            independent_axes(&plan.graph, &ours.pieces[index].stages).into_iter().filter(|it| it.len > 1)
+        {
+            let teams =
+                BTreeSet::from([2 * team / 3, team, (3 * team).div_ceil(2).min(machines.nodes.len())]);
+            for team in teams.into_iter().filter(|&team| team > 0) {
+                let mut choices = ours.clone();
+                choices.pieces[index].split = Split::Axis { axis: axis.name.clone(), team };
+                found.extend(Proposal::new(&plan.graph, &choices, machines));
+            }
+        }
+    }
+    found.into_iter()
 }
 
 /// In words.

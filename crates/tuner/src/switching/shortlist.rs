@@ -12,7 +12,7 @@ const LENGTH: usize = 3;
 /// A round lasts this long from its first failure, and each further one four times as long.
 const FIRST_ROUND: Duration = Duration::from_secs(60);
 
-/// The structures that have failed on the nodes as they are now.
+/// The structures that have failed on the nodes as they are now. A plan that only had other sizes than the last is listed itself.
 #[derive(Clone, Default)]
 pub(super) struct Shortlist {
     failed: Vec<Choices>,
@@ -33,14 +33,24 @@ impl Shortlist {
         }
     }
 
-    /// A proposal that is withdrawn costs the output little. A plan that `has_run` and failed did, so it closes the round.
-    pub fn strike(&mut self, now: Duration, structure: Choices, has_run: bool) {
-        if self.failed.is_empty() {
+    /// A proposal that is withdrawn costs the output little.
+    pub fn strike(&mut self, now: Duration, failed: Choices) {
+        self.begin_round(now);
+        self.failed.push(failed);
+        self.is_closed |= self.failed.len() >= LENGTH;
+    }
+
+    /// A plan has run and lost. That has cost the output more, so it closes the round.
+    pub fn close(&mut self, now: Duration) {
+        self.begin_round(now);
+        self.is_closed = true;
+    }
+
+    fn begin_round(&mut self, now: Duration) {
+        if self.failed.is_empty() && !self.is_closed {
             self.round = FIRST_ROUND.max(self.round.saturating_mul(4));
             self.until = now.saturating_add(self.round);
         }
-        self.failed.push(structure);
-        self.is_closed |= has_run || self.failed.len() >= LENGTH;
     }
 
     pub fn is_closed(&self) -> bool {
@@ -48,6 +58,7 @@ impl Shortlist {
     }
 
     pub fn has_failed(&self, plan: &Compiled) -> bool {
-        !self.failed.is_empty() && self.failed.contains(&structure(plan))
+        !self.failed.is_empty()
+            && [structure(plan), Choices::of(plan)].iter().any(|it| self.failed.contains(it))
     }
 }

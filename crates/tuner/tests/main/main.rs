@@ -6,4 +6,5 @@ mod plant;
 #[path = "../../examples/frozen_plans/search.rs"]
 mod search;
 mod traces;
+mod trials;
 mod why;

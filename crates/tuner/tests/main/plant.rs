@@ -4,10 +4,12 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use retune_compiler::{Crew, Epoch, Layout, Machine, Machines, NodeId, Piece, Proposal, Style, predict};
-use retune_graph::{Graph, StageId};
+use retune_compiler::{
+    Crew, Epoch, Layout, Machine, Machines, NodeId, Piece, Proposal, Style, predict, seconds_by_stage,
+};
+use retune_graph::{Graph, Slice, StageId};
 use retune_stages::chain::KernelCosts;
-use retune_tuner::{Action, Decision, PieceUsage, Service, Situation, Tuner, Usage};
+use retune_tuner::{Action, Decision, Meters, PieceUsage, Service, Situation, StageTime, Tuner, Usage};
 
 const STEP: f64 = 0.25;
 /// Seconds from a decision to its commit.
@@ -46,6 +48,12 @@ pub struct Plant {
     pub longest_decision: Duration,
     /// It runs so much slower than its costs say whenever it is not dealt.
     pub hidden_loss: f64,
+    /// The factor for a plan's rate that no cost explains.
+    pub luck: fn(&Proposal) -> f64,
+    /// Whether work waits for blocks that its sources are late to bring, and so not for cores.
+    pub waits_for_sources: bool,
+    /// How much dearer still the last stage is than it claims.
+    pub last_stage_dearer: f64,
     /// What the controller would say against a plan.
     pub obstacle: fn(&Proposal) -> Option<String>,
     /// Whether a plan would be withdrawn.
@@ -90,6 +98,9 @@ impl Plant {
             last_stay: String::new(),
             longest_decision: Duration::ZERO,
             hidden_loss: 1.0,
+            luck: |_| 1.0,
+            waits_for_sources: false,
+            last_stage_dearer: 1.0,
             obstacle: |_| None,
             is_withdrawn: |_| false,
             epoch: Epoch(1),
@@ -124,11 +135,13 @@ impl Plant {
 
     fn flow(&mut self, tuner: &mut Tuner, conditions: &[Condition]) {
         let plan = &self.present.compiled;
-        let machines = truth(&plan.graph, conditions);
+        let mut machines = truth(&plan.graph, conditions);
+        machines.corrections.last_entry().into_iter().for_each(|it| *it.into_mut() *= self.last_stage_dearer);
         let predicted = predict(plan, &machines);
         let position_bytes = predicted.rate / predicted.positions_per_second;
         let is_dealt = plan.plan.pieces[0].crew == Crew::Holders && plan.plan.pieces[0].stages.len() > 2;
-        self.limit = predicted.rate / if is_dealt { 1.0 } else { self.hidden_loss };
+        self.limit =
+            (self.luck)(&self.present) * predicted.rate / if is_dealt { 1.0 } else { self.hidden_loss };
         // Sources are held up once the store is a few seconds ahead.
         self.ingested += (self.demand * STEP).min(self.delivered + 5.0 * self.limit - self.ingested).max(0.0);
         let bytes = (self.limit * STEP).min(self.ingested - self.delivered);
@@ -137,6 +150,11 @@ impl Plant {
         let seconds = Duration::from_secs_f64;
         let held: Vec<f64> = predicted.nodes.iter().map(|node| node.input).collect();
         let parts: Vec<_> = plan.plan.pieces.iter().map(|piece| parts(&plan.graph, piece, &held)).collect();
+        let shares = Vec::from_iter(plan.plan.pieces.iter().map(|piece| {
+            let all = seconds_by_stage(&plan.graph, &piece.stages, &Slice::default(), &machines);
+            let total = all.values().sum::<f64>().max(f64::MIN_POSITIVE);
+            Vec::from_iter(all.into_iter().map(|(stage, seconds)| (stage, seconds / total)))
+        }));
         for (node, (usage, it)) in self.usages.iter_mut().zip(conditions).enumerate() {
             usage.pieces.resize_with(parts.len(), PieceUsage::default);
             for (index, piece) in usage.pieces.iter_mut().enumerate() {
@@ -150,9 +168,20 @@ impl Plant {
                     piece.cost += (cost - piece.cost) / if piece.cost > 0.0 { TASKS_REMEMBERED } else { 1.0 };
                 }
                 usage.meters.workers.processor += processor;
+                for &(stage, share) in shares[index].iter().filter(|it| it.0.0 < Meters::MAX_STAGES) {
+                    let stages = &mut usage.meters.stages;
+                    stages.extend((stages.len()..=stage.0).map(StageId).map(|stage| StageTime {
+                        stage,
+                        kernel: stage,
+                        processor: Duration::ZERO,
+                    }));
+                    stages[stage.0].processor += processor.mul_f64(share);
+                }
             }
             let (load, time) = (&predicted.nodes[node], bytes / predicted.rate);
             usage.clock = seconds(self.now);
+            usage.queue =
+                u64::from(self.ingested > self.delivered && !self.waits_for_sources && load.processor > 0.9);
             // The dealer tries even the slowest node now and then.
             usage.disk_bytes += 1 + (load.disk * time * it.disk) as u64;
             usage.meters.processor += seconds(load.processor * time * it.granted);
@@ -179,6 +208,7 @@ impl Plant {
             epoch: self.epoch,
             plan: &self.present.compiled,
             cut: 0,
+            is_on_probation: false,
             ingested,
             delivered,
             wanted: ingested >= delivered + step,

@@ -66,6 +66,7 @@ pub struct Switcher {
     /// Whether the last search for a plan on the nodes that are left has found none.
     nothing_fits: bool,
     tuner: Option<Tuner>,
+    stopwatch: Option<planner::Stopwatch>,
     deliberation: Option<Deliberation>,
     link_tests: LinkTests,
     crawlers: Crawlers,

@@ -10,7 +10,7 @@ use retune_compiler::{
     Bounds, Choices, Compiled, Crew, Layout, Machines, NodeId, Piece, Plan, PlanError, Proposal, Search,
     TaskId, best_where, budget, bytes_text,
 };
-use retune_graph::{Graph, Position};
+use retune_graph::{Graph, Position, StageId};
 
 use super::refusals::{MIN_SHARE_OF_PRESENT, Traffic};
 use super::switch::Overlap;
@@ -28,6 +28,9 @@ const NEEDLESS: f64 = 1.02;
 /// A switch to no plan in particular moves at least this share of the work.
 const MIN_MOVED_SHARE: f64 = 0.25;
 
+/// Runs those of these stages that it can for a moment, and gives each one's time over the time that it claims.
+pub type Stopwatch = fn(&Graph, &[StageId]) -> BTreeMap<StageId, f64>;
+
 #[derive(Clone)]
 pub(in crate::controller) struct Planner {
     pub view: View,
@@ -41,6 +44,7 @@ pub(in crate::controller) struct Planner {
     pub measured: Machines,
     /// The same for the nodes of the present plan, once any work has been timed.
     pub measured_basis: Option<Machines>,
+    pub stopwatch: Option<Stopwatch>,
 }
 
 /// A plan that has passed every check. [`Planner::approve`] makes it, and nothing else can be proposed.
@@ -210,9 +214,19 @@ impl Planner {
         let found = chosen.and_then(|layout| smooth(&[layout]).ok()).map_or_else(|| smooth(&Layout::ALL), Ok);
         let proposal = storable(found.or_else(|_| search.best_where(&Layout::ALL, |_| true)).map(|it| it.1))?;
         if let Some(why) = self.shortfall(&proposal.compiled).filter(|_| !force) {
-            return Err(why.into());
+            return self.with_new_stages_timed().ok_or(why)?.amended_plan(force, overlap, reason);
         }
         self.approve_or_refuse(proposal, overlap, reason)
+    }
+
+    /// The same with measurements of the stages that have yet to run, so that none is refused on a guess. It can be had once.
+    fn with_new_stages_timed(&self) -> Option<Planner> {
+        let (graph, mut timed) = (&self.run.graph, Planner { stopwatch: None, ..self.clone() });
+        let new = graph.planned_stages().filter(|stage| !self.measured.corrections.contains_key(stage));
+        let corrections = self.stopwatch?(graph, &Vec::from_iter(new));
+        timed.measured.corrections.extend(&corrections);
+        timed.machines.corrections.extend(corrections.iter().filter(|_| self.view.plans.tune));
+        (!corrections.is_empty()).then_some(timed)
     }
 
     /// A paused or pinned plan without the stages that have retired since `before`, and what is then left of the pin.

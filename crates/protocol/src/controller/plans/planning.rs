@@ -6,7 +6,7 @@ use std::time::Duration;
 use retune_compiler::{Machine, Machines, NodeId};
 
 use super::Switcher;
-use super::planner::Planner;
+use super::planner::{Planner, Stopwatch};
 use super::refusals::Traffic;
 use super::switch::{Overlap, needed_overlap};
 use crate::Time;
@@ -60,6 +60,7 @@ pub fn first_planner(view: View, run: ResolvedRun, nodes: Vec<NodeId>) -> Planne
         measured: machines.clone(),
         machines,
         measured_basis: None,
+        stopwatch: None,
     }
 }
 
@@ -115,9 +116,14 @@ impl Switcher {
             machines: if view.plans.tune { measured.clone() } else { known_machines(seen, owners) },
             measured,
             measured_basis: self.has_timings().then(|| self.measured_machines(seen, &view.plans.basis)),
+            stopwatch: self.stopwatch,
             view,
             nodes,
         }
+    }
+
+    pub fn set_stopwatch(&mut self, stopwatch: Stopwatch) {
+        self.stopwatch = Some(stopwatch);
     }
 
     /// The nodes of the present plan that may still be given work, and any others that are ready for it.
@@ -170,6 +176,11 @@ impl Switcher {
             (true, true) if self.crawlers.is_return_due(view) => "a node no longer crawls".to_owned(),
             (true, true) => return,
             (true, false) if seen.now < self.switched + JOIN_TIMEOUT => return,
+            (true, false)
+                if nodes.iter().all(|&it| basis.binary_search(&it).is_ok() || self.blame(it).is_some()) =>
+            {
+                format!("{come} may be dealt input again, though still slow")
+            }
             (true, false) => format!("{come} became available"),
             (false, _) => format!("{gone} went out of service"),
         };

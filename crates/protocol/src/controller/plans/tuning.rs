@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 
 use retune_compiler::NodeId;
-use retune_tuner::{Action, Cause, Decision, Estimate, Situation, Slowness, Tuner, Usage};
+use retune_graph::Graph;
+use retune_tuner::{
+    Action, Cause, Decision, Estimate, KernelLoad, Meters, Situation, Slowness, Tuner, Usage,
+};
 
 use super::Switcher;
 use super::planner::Approved;
@@ -110,6 +113,15 @@ impl Switcher {
         self.tuner.as_ref()?.estimate(seen.view().plans.log.last()?.epoch)
     }
 
+    /// Where the processor time goes. Stages that have been removed meanwhile are left out.
+    pub fn stage_loads(&self, graph: &Graph) -> Vec<status::StageLoad> {
+        let loads = self.tuner.iter().flat_map(Tuner::loads).filter_map(|KernelLoad { stages, cores }| {
+            let names = stages.iter().map(|stage| Some(graph.stages.get(stage.0)?.name.clone()));
+            Some(status::StageLoad { stages: names.collect::<Option<_>>()?, cores })
+        });
+        loads.take(Meters::MAX_STAGES).collect()
+    }
+
     /// An entry of `retune why` for each node that is slow now, with when it became so.
     pub fn slow_nodes(
         &self,
@@ -161,17 +173,23 @@ impl Switcher {
         let wanted = seen.consumers().any(|(consumer, _)| consumer.waiting.is_some());
         let (planner, keeps_slow_nodes) = (self.planner(seen, nodes.clone()), self.keeps_slow_nodes);
         // Only the rescue from a slow node cannot wait, and that asks for no obstacle.
-        let too_early = self.is_under_way().then_some("the last switch has yet to be kept or undone");
+        let is_on_probation = self.is_under_way();
+        let too_early = is_on_probation.then_some("the last switch has yet to be kept or undone");
         jobs.start(Purpose::Tuning, &seen.log.draft.view, move || {
             let name = &|node| names.get(&node).cloned().unwrap_or_default();
             let decision = tuner.decide(&Situation {
                 now,
                 machines,
                 name,
-                obstacle: &|new| too_early.map(String::from).or_else(|| planner.obstacle(new)),
+                obstacle: &|new| {
+                    let stall =
+                        || planner.slow_frames(&new.compiled).or_else(|| planner.rare_frames(&new.compiled));
+                    too_early.map(String::from).or_else(|| planner.obstacle(new)).or_else(stall)
+                },
                 epoch,
                 plan: &plan,
                 cut,
+                is_on_probation,
                 ingested,
                 delivered,
                 wanted,
