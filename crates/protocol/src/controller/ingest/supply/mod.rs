@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use retune_graph::{Rectangle, Shape};
 
-use self::policy::{Claim, Ground, Move, Policy, Reading, SupplierId};
+use self::policy::{Cause, Claim, Ground, Move, Policy, Reading, SupplierId};
 use super::Ingest;
 use super::dealer::Dealer;
 use super::sources::{check_part, find_source};
@@ -158,10 +158,17 @@ impl Ingest {
         for (&input, policy) in policies {
             let shape = input_shape(&run.graph, input);
             let ground = InputGround { seen, input, shape, offers, fed, dealer };
-            for Move { slice, from, to, .. } in policy.decide(seen.now, &ground) {
+            for Move { slice, cause, to, .. } in policy.decide(seen.now, &ground) {
                 let host = |id| offers[&(input, id)].host.as_str();
                 let part = describe_part(&run.graph, input, &seen.view().sources[slice].range);
-                tracing::info!(part, from = from.map(host), to = host(to), "moving a slice");
+                match cause {
+                    Cause::Relief(from) => {
+                        tracing::info!(part, from = host(from), to = host(to), "moving a slice")
+                    }
+                    _ => {
+                        tracing::warn!(part, to = host(to), ?cause, "moving a slice, and fencing its source")
+                    }
+                }
             }
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! Output waits for the last source, so a slice whose supplier stays late moves to an idle supplier, or trades places
 //! with a narrower one. Only an *excess* over the median supplier's lateness counts, so an overload moves nothing.
-//! A slice that nobody sends any more, or whose move is stuck, is *rescued* by the supplier with the least to do.
+//! A slice that nobody sends any more, or whose move is stuck, is *rescued* by the supplier that it burdens least.
 
 use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeMap;
@@ -67,11 +67,22 @@ pub struct Claim {
     pub lateness: Option<Duration>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Cause {
+    /// It comes from this supplier, which is late or trades with one that is. All other causes make a rescue.
+    Relief(SupplierId),
+    /// Its source is not heard.
+    Silent,
+    /// The last order for it came to nothing.
+    Untaken,
+    /// Its handover stands still.
+    Stuck,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Move {
     pub slice: SourceId,
-    /// `None` for a rescue.
-    pub from: Option<SupplierId>,
+    pub cause: Cause,
     pub to: SupplierId,
     ordered: Time,
     /// The rescues in a row that have led to it.
@@ -128,8 +139,12 @@ pub struct Policy {
 }
 
 impl Move {
-    fn new(now: Time, slice: SourceId, from: Option<SupplierId>, to: SupplierId) -> Move {
-        Move { slice, from, to, ordered: now, rescues: 0, is_taken: false }
+    fn new(now: Time, slice: SourceId, cause: Cause, to: SupplierId) -> Move {
+        Move { slice, cause, to, ordered: now, rescues: 0, is_taken: false }
+    }
+
+    pub fn from(&self) -> Option<SupplierId> {
+        if let Cause::Relief(from) = self.cause { Some(from) } else { None }
     }
 
     pub fn order(&self) -> OrderId {
@@ -137,7 +152,7 @@ impl Move {
     }
 
     pub fn takeover(&self) -> Takeover {
-        if self.from.is_some() { Takeover::AtEdge } else { Takeover::AtOnce }
+        if self.from().is_some() { Takeover::AtEdge } else { Takeover::AtOnce }
     }
 
     fn is_overdue(&self, now: Time) -> bool {
@@ -248,8 +263,10 @@ impl Policy {
         if now < self.listening_until {
             return Vec::new();
         }
-        let abandoned = Vec::from_iter(self.slices.keys().copied().filter(|&it| self.needs_rescue(now, it)));
-        let mut moves = Vec::from_iter(abandoned.into_iter().filter_map(|it| self.rescue(now, it, ground)));
+        let needy =
+            Vec::from_iter(self.slices.keys().filter_map(|&it| Some((it, self.cause_for_rescue(now, it)?))));
+        let mut moves =
+            Vec::from_iter(needy.into_iter().filter_map(|(it, cause)| self.rescue(now, it, cause, ground)));
         let spells =
             self.suppliers.iter().filter_map(|(&id, it)| Some((id, it.spell.filter(|_| it.is_alive(now))?)));
         let mut late = Vec::from_iter(spells.filter(|(_, spell)| spell.is_proven(self.tolerance())));
@@ -308,33 +325,43 @@ impl Policy {
     }
 
     fn keep(&mut self, now: Time, it: Move) {
-        for id in it.from.into_iter().chain([it.to]) {
+        for id in it.from().into_iter().chain([it.to]) {
             self.suppliers.entry(id).and_modify(|party| (party.moved, party.spell) = (now, None));
         }
         self.moving.insert(it.slice, it);
     }
 
-    fn needs_rescue(&self, now: Time, slice: SourceId) -> bool {
-        let (care, under_way) = (self.slices[&slice], self.moving.get(&slice));
-        let is_abandoned =
-            now >= care.fed + PATIENCE || care.stuck_since.is_some_and(|it| now >= it + MOVE_TIMEOUT);
-        under_way.is_some_and(|it| it.is_overdue(now))
-            || (is_abandoned && under_way.is_none_or(|it| it.takeover() == Takeover::AtEdge))
+    fn cause_for_rescue(&self, now: Time, slice: SourceId) -> Option<Cause> {
+        let care = self.slices[&slice];
+        match self.moving.get(&slice) {
+            Some(it) if it.is_overdue(now) => Some(Cause::Untaken),
+            Some(it) if it.takeover() == Takeover::AtOnce => None,
+            _ if now >= care.fed + PATIENCE => Some(Cause::Silent),
+            _ => care.stuck_since.is_some_and(|it| now >= it + MOVE_TIMEOUT).then_some(Cause::Stuck),
+        }
     }
 
-    /// A slice must be sent by somebody, so a weak host is better than none.
-    fn rescue(&mut self, now: Time, slice: SourceId, ground: &impl Ground) -> Option<Move> {
+    /// A slice must be sent by somebody, so any host will do. The best has the least load for its fitness.
+    fn rescue(&mut self, now: Time, slice: SourceId, cause: Cause, ground: &impl Ground) -> Option<Move> {
         let failed = self.moving.remove(&slice).filter(|it| it.takeover() == Takeover::AtOnce);
         if let Some(supplier) = failed.and_then(|it| self.suppliers.get(&it.to)) {
             self.shunned.insert(supplier.reading.host, now);
         }
         let able = self.suppliers.iter().filter(|&(&id, it)| it.is_alive(now) && ground.reaches(id, slice));
-        let (&to, _) = able.min_by_key(|&(&id, it)| {
-            let load: usize = self.slices_of(id).filter(|&it| it != slice).map(|it| ground.width(it)).sum();
-            (failed.is_some_and(|it| it.to == id), load, self.is_weak(it), !it.reading.is_ready)
-        })?;
+        let burdens = able.map(|(&id, it)| {
+            let others = self.slices_of(id).filter(|&it| it != slice);
+            let load: usize = others.chain([slice]).map(|it| ground.width(it)).sum();
+            // A host that was late may look calm only because it was relieved.
+            let most = if self.shunned.contains_key(&it.reading.host) { MIN_FITNESS / 2.0 } else { 1.0 };
+            (
+                failed.is_some_and(|it| it.to == id),
+                load as f64 / self.fitness(it).clamp(f64::EPSILON, most),
+                id,
+            )
+        });
+        let (.., to) = burdens.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)))?;
         let rescue =
-            Move { rescues: failed.map_or(0, |it| it.rescues + 1), ..Move::new(now, slice, None, to) };
+            Move { rescues: failed.map_or(0, |it| it.rescues + 1), ..Move::new(now, slice, cause, to) };
         self.begin(rescue);
         Some(rescue)
     }
@@ -394,8 +421,8 @@ impl Policy {
         let Some((_, _, slice, to, back)) = best else {
             return Vec::new();
         };
-        let back = back.map(|slice| Move::new(now, slice, Some(to), from));
-        [Move::new(now, slice, Some(from), to)].into_iter().chain(back).collect()
+        let back = back.map(|slice| Move::new(now, slice, Cause::Relief(to), from));
+        [Move::new(now, slice, Cause::Relief(from), to)].into_iter().chain(back).collect()
     }
 }
 

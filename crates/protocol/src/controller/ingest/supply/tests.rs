@@ -236,12 +236,14 @@ fn a_slice_goes_only_to_a_supplier_that_reaches_it() {
 }
 
 #[test]
-fn the_slices_of_dead_suppliers_go_to_those_with_the_least_to_do_even_if_they_are_weak() {
-    let mut model = Model::new(&[3, 3, 3, 1, 0]);
-    (model.array.hosts[3].capacity, model.array.hosts[4].fitness) = (2.0 * STRONG, 0.3);
+fn the_slices_of_dead_suppliers_go_to_those_with_the_least_load_for_their_fitness() {
+    let mut model = Model::new(&[3, 3, 3, 1, 0, 0]);
+    model.array.hosts[3].capacity = 2.0 * STRONG;
+    (model.array.hosts[4].fitness, model.array.hosts[5].fitness) = (0.3, 0.6);
+    model.run(5000);
     (0..2).for_each(|host| model.stop(host, 100_000));
     assert!(model.run(10_000) < 1.0);
-    assert_eq!(model.loads(), [0, 0, 3, 4, 3]);
+    assert_eq!(model.loads(), [0, 0, 3, 4, 0, 3]);
     assert!(model.moves.iter().all(|it| it.takeover() == Takeover::AtOnce));
 }
 
