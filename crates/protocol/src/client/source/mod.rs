@@ -501,7 +501,9 @@ impl Client for Source {
         if let Phase::Writing(writer) = &mut self.phase {
             writer.copies.tick(&mut self.agent);
         }
-        if self.is_standby || matches!(self.phase, Phase::Writing(_)) {
+        // Only the first round is quick, so it must not be spent before the nodes are known.
+        let has_view = self.agent.resolved.run.is_some();
+        if (self.is_standby && has_view) || matches!(self.phase, Phase::Writing(_)) {
             self.keep_alive.tick(&mut self.agent, |agent| agent.view().roster.serving().collect());
         }
     }
