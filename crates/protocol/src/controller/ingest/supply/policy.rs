@@ -24,6 +24,8 @@ const MOVE_TIMEOUT: Duration = ms(5000);
 const MAX_DOUBLINGS: u32 = 4;
 /// A host that was late, or failed to take a slice, takes no load from others for this long. Once relieved it looks calm.
 const SHUNNING: Duration = MOVE_TIMEOUT.saturating_mul(2);
+/// Once a supplier is late by so many times the tolerance, another may be given a third more than is known to be bearable.
+const SEVERE: u32 = 4;
 /// No slice moves to a host whose fitness is below this part of the median.
 const MIN_FITNESS: f64 = 0.7;
 /// In seconds, for the averages by which calm hosts are compared.
@@ -132,7 +134,7 @@ pub struct Policy {
     /// The median supplier's lateness and fitness.
     usual_lateness: Duration,
     usual_fitness: f64,
-    /// When it last decided, and until when it only listens.
+    /// When it last decided, and until when it rescues nothing.
     decided: Option<Time>,
     listening_until: Time,
     moves: u64,
@@ -194,7 +196,8 @@ impl Spell {
 
     /// The part of its load that the supplier fails to carry.
     fn shortfall(&self) -> f64 {
-        self.last.1.saturating_sub(self.first.1).div_duration_f64(self.last.0 - self.first.0)
+        let growth = self.last.1.saturating_sub(self.first.1).div_duration_f64(self.last.0 - self.first.0);
+        growth.min(1.0)
     }
 }
 
@@ -251,8 +254,8 @@ impl Policy {
         ))
     }
 
-    /// Returns the new moves. Call it many times a second. At first and after a gap it only listens for a while, since
-    /// it has missed reports.
+    /// Returns the new moves. Call it many times a second. At first and after a gap it takes no silence for a
+    /// death for a while, since it has missed reports.
     pub fn decide(&mut self, now: Time, ground: &impl Ground) -> Vec<Move> {
         let elapsed = self.decided.replace(now).map_or(Duration::MAX, |then| now.saturating_sub(then));
         if elapsed > PATIENCE / 2 {
@@ -260,9 +263,6 @@ impl Policy {
         }
         self.measure(now, elapsed.min(PATIENCE), ground);
         self.follow_moves(now, ground);
-        if now < self.listening_until {
-            return Vec::new();
-        }
         let needy =
             Vec::from_iter(self.slices.keys().filter_map(|&it| Some((it, self.cause_for_rescue(now, it)?))));
         let mut moves =
@@ -275,7 +275,7 @@ impl Policy {
             self.shunned.insert(self.suppliers[&id].reading.host, now);
             let untaken = self.moving.values().filter(|it| !it.is_taken).count();
             if untaken <= self.suppliers.len() / SUPPLIERS_PER_MOVE && self.is_settled(now, id) {
-                let relief = self.relief(now, id, spell.shortfall(), ground);
+                let relief = self.relief(now, id, spell, ground);
                 relief.iter().for_each(|&it| self.begin(it));
                 moves.extend(relief);
             }
@@ -334,6 +334,7 @@ impl Policy {
     fn cause_for_rescue(&self, now: Time, slice: SourceId) -> Option<Cause> {
         let care = self.slices[&slice];
         match self.moving.get(&slice) {
+            _ if now < self.listening_until => None,
             Some(it) if it.is_overdue(now) => Some(Cause::Untaken),
             Some(it) if it.takeover() == Takeover::AtOnce => None,
             _ if now >= care.fed + PATIENCE => Some(Cause::Silent),
@@ -394,14 +395,18 @@ impl Policy {
     }
 
     /// The move, or the two moves of a trade, by which a late supplier is best relieved.
-    fn relief(&self, now: Time, from: SupplierId, shortfall: f64, ground: &impl Ground) -> Vec<Move> {
+    fn relief(&self, now: Time, from: SupplierId, spell: Spell, ground: &impl Ground) -> Vec<Move> {
         let late = &self.suppliers[&from];
         let load = |it: &Supplier| it.slices().map(|slice| ground.width(slice)).sum::<usize>();
         let excess = |it: &Supplier| it.excess.get().unwrap_or(0.0) / self.tolerance().as_secs_f64();
         let is_punctual = |it: &Supplier| it.spell.is_none() && excess(it) < 0.5;
         let punctual = self.suppliers.iter().filter(|&(&id, it)| is_punctual(it) && self.is_settled(now, id));
-        // Nobody is given more than is known to be bearable, or than the late one has now.
+        // As a rule nobody is given more than is known to be bearable, or than the late one has now. But weak hosts can
+        // outnumber the idle ones, and a calm host carries several times what they do.
         let max_load = punctual.clone().map(|(_, it)| load(it)).fold(load(late), usize::max);
+        let is_severe = spell.last.1 >= SEVERE * self.tolerance();
+        let max_load =
+            if is_severe { max_load.max((max_load * 4 / 3).min(2 * load(late))) } else { max_load };
         let mut options = Vec::new();
         for (&to, other) in punctual.filter(|(_, it)| it.reading.is_ready && !self.is_weak(it)) {
             let in_return = other.slices().filter(|&it| late.reading.is_ready && ground.reaches(from, it));
@@ -411,8 +416,9 @@ impl Policy {
                     if shed > 0 && load(other) + shed <= max_load {
                         // It should shed enough and no more, since idle suppliers are scarce and the weakest need them.
                         let relief = shed as f64 / load(late) as f64;
-                        let merit = self.fitness(other) - excess(other) - relief;
-                        options.push((relief >= shortfall.min(1.0), merit, slice, to, back));
+                        let burden = (load(other) + shed) as f64 / load(late) as f64;
+                        let merit = self.fitness(other) - excess(other) - relief - burden;
+                        options.push((relief >= spell.shortfall(), merit, slice, to, back));
                     }
                 }
             }

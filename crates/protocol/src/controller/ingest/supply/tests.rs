@@ -175,13 +175,21 @@ fn a_late_slice_moves_to_an_idle_supplier_within_a_second_and_stays_there() {
 }
 
 #[test]
-fn with_nobody_idle_it_trades_places_with_a_narrower_one_but_not_with_an_equal() {
-    for (widths, after) in [([3, 3, 3, 1], [1, 3, 3, 3]), ([3, 3, 3, 3], [3, 3, 3, 3])] {
-        let mut model = Model::new(&widths);
-        model.array.hosts[0].capacity = 1.5;
-        model.run(10_000);
-        assert_eq!((model.loads(), model.moves.len()), (after.into(), if widths == after { 0 } else { 2 }));
-    }
+fn with_nobody_idle_it_trades_places_with_a_narrower_one() {
+    let mut model = Model::new(&[3, 3, 3, 1]);
+    model.array.hosts[0].capacity = 2.0;
+    model.run(10_000);
+    assert_eq!((model.loads(), model.moves.len()), (vec![1, 3, 3, 3], 2));
+}
+
+#[test]
+fn with_nobody_narrower_either_a_calm_host_takes_a_second_slice_once_the_first_is_far_behind() {
+    let mut model = Model::new(&[2, 3, 3, 2]);
+    model.array.hosts[0].capacity = 1.6;
+    model.run(2500);
+    assert!(model.moves.is_empty());
+    assert!(model.run(10_000) < 0.8);
+    assert_eq!((model.loads(), model.moves.len()), (vec![0, 3, 3, 4], 1));
 }
 
 #[test]
