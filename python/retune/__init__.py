@@ -14,6 +14,7 @@ from retune.errors import (
     Evicted,
     OutcomeUnknown,
     ProgramError,
+    SliceTaken,
     StageFault,
     Unreachable,
 )
@@ -43,6 +44,7 @@ __all__ = [
     "Program",
     "ProgramError",
     "Sky",
+    "SliceTaken",
     "Solution",
     "Source",
     "Stage",

@@ -24,6 +24,7 @@ from retune.errors import ClusterError
 from retune.labels import Labels, from_native, time_text
 from retune.program import Program
 from retune.streams import Consumer, Source
+from retune.supplying import Part, Samples, supply
 from retune.tokens import as_bytes, conform, find, tokens_by_name
 
 
@@ -178,6 +179,30 @@ class Cluster:
         """
         ends = None if part is None else _ends(part)
         return Source(input, self._client.source(input, ends, _ranges(axes), host), self._client)
+
+    def supply(
+        self,
+        input: str,
+        samples: Samples,
+        *,
+        first: Sequence[Part] = (),
+        reach: Sequence[Part] = (),
+        host: str | None = None,
+    ) -> None:
+        """Sends whichever slices of an input the cluster places on this host, until all have ended.
+
+        A slice moves here when its supplier elsewhere stays late or has gone.
+
+        Args:
+            samples: Takes a slice, such as `{"antenna": range(4, 8)}`, and a position. It returns some tokens from
+                there on, or `None` to end the stream. Each slice calls it from its own thread, and all suppliers must
+                give the same samples.
+            first: The slices to begin here. Some supplier must begin each slice of the input.
+            reach: It is given only slices that lie within one of these; by default, any.
+            host: As for `source`.
+        """
+        parts = [[_ranges(part) for part in listed] for listed in (first, reach)]
+        supply(input, self._client.supplier(input, parts[0], parts[1], host), self._client, samples)
 
     # When to use `close`: see crates/cli/src/commands/feed.rs.
     def feed(self, input: str, tokens: ArrayLike, *, close: bool = False) -> None:

@@ -44,6 +44,10 @@ class Evicted(ClusterError):
         return str(self.args[0])
 
 
+class SliceTaken(ClusterError):
+    """A source has ended, because another now sends its slice."""
+
+
 class Unreachable(ClusterError, ConnectionError):
     """No leading controller answers."""
 

@@ -9,8 +9,8 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use retune_client::view::RunId;
 use retune_client::{
-    AddOptions, Added, ConsumerOptions, NodeSelection, RemoveOptions, SourceOptions, SubmitOptions, Switch,
-    Target,
+    AddOptions, Added, ConsumerOptions, NodeSelection, RemoveOptions, SourceOptions, SubmitOptions,
+    SupplierOptions, Switch, Target,
 };
 use retune_formats::parse_time;
 use retune_graph::{Position, Slice};
@@ -22,6 +22,7 @@ use crate::labels::{Labels, labels};
 use crate::program::{Loaded, table_tokens};
 use crate::recording::{Observed, Recording};
 use crate::source::Source;
+use crate::supplier::Supplier;
 use crate::waiting::wait;
 
 #[pyclass(frozen)]
@@ -151,6 +152,19 @@ impl Client {
     ) -> PyResult<Source> {
         let options = SourceOptions { host, ..part_options(range, ranges) };
         wait(py, self.0.source(input, options)).map(Source::new)
+    }
+
+    fn supplier(
+        &self,
+        py: Python<'_>,
+        input: &str,
+        first: Vec<Ranges>,
+        reach: Vec<Ranges>,
+        host: Option<String>,
+    ) -> PyResult<Supplier> {
+        let [first, reach] = [first, reach].map(|parts| parts.into_iter().map(slice_of).collect());
+        let options = SupplierOptions { first, reach, host, ..SupplierOptions::default() };
+        wait(py, retune_client::Supplier::open(&self.0, input, options)).map(Supplier::new)
     }
 
     fn consumer(

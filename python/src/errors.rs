@@ -10,6 +10,7 @@ import_exception!(retune.errors, ProgramError);
 import_exception!(retune.errors, StageFault);
 import_exception!(retune.errors, ClusterError);
 import_exception!(retune.errors, Evicted);
+import_exception!(retune.errors, SliceTaken);
 import_exception!(retune.errors, Unreachable);
 import_exception!(retune.errors, OutcomeUnknown);
 
@@ -24,6 +25,7 @@ pub fn fault(fault: Fault) -> PyErr {
 pub fn cluster(error: Error) -> PyErr {
     match error {
         _ if error.is_outcome_unknown() => OutcomeUnknown::new_err(error.to_string()),
+        _ if error.is_slice_taken() => SliceTaken::new_err(error.to_string()),
         Error::Failed(Failure::Halted(halted) | Failure::GuestEnded(GuestEnd::Fault(halted))) => {
             fault(halted)
         }

@@ -9,6 +9,7 @@ mod offline;
 mod program;
 mod recording;
 mod source;
+mod supplier;
 mod waiting;
 
 #[pyo3::pymodule]
@@ -20,7 +21,10 @@ mod _native {
     use pyo3::prelude::*;
 
     #[pymodule_export]
-    use crate::{client::Client, consumer::Consumer, program::Loaded, recording::Recording, source::Source};
+    use crate::{
+        client::Client, consumer::Consumer, program::Loaded, recording::Recording, source::Source,
+        supplier::Supplier,
+    };
 
     /// The `retune` command. `launcher` is how it starts more of itself.
     #[pyfunction]
