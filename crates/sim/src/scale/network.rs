@@ -55,16 +55,16 @@ pub struct Network {
     pub impairments: Impairments,
 }
 
+impl Interface {
+    fn on(machine: Pid) -> Interface {
+        Interface { ends: HashMap::new(), machine, sending: Server::new(1), receiving: Server::new(1) }
+    }
+}
+
 impl Network {
     pub fn new(processes: usize, link_rate: f64, seed: u64) -> Network {
-        let interface = |machine| Interface {
-            ends: HashMap::new(),
-            machine,
-            sending: Server::new(1),
-            receiving: Server::new(1),
-        };
         Network {
-            interfaces: (0..processes).map(interface).collect(),
+            interfaces: (0..processes).map(Interface::on).collect(),
             sockets: Vec::new(),
             link_rate,
             paths: Paths::new(seed),
@@ -89,6 +89,11 @@ impl Network {
     /// Puts a process on the machine of another. They share one link, and need none to reach each other.
     pub fn put_beside(&mut self, pid: Pid, other: Pid) {
         self.interfaces[pid].machine = other;
+    }
+
+    /// The same for one more process.
+    pub fn add_beside(&mut self, other: Pid) {
+        self.interfaces.push(Interface::on(other));
     }
 
     pub fn end(&self, pid: Pid, link: Link) -> Option<End> {
