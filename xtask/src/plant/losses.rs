@@ -31,6 +31,20 @@ pub(super) const SUBJECT: Subject = Subject {
             broken: "        self.exposed.min(0)\n",
         },
         Bug {
+            name: "deliver the tokens of state before it is known how far they are withheld",
+            breaks: "ExactOutput",
+            file: "model/touches.rs",
+            sound: "touches.undecided.min(through_state),",
+            broken: "u64::MAX,",
+        },
+        Bug {
+            name: "go on from a snapshot that has taken in lost input which is still needed",
+            breaks: "ExactOutput",
+            file: "controller/losses/mod.rs",
+            sound: "(is_behind_snapshot &&",
+            broken: "(false && is_behind_snapshot &&",
+        },
+        Bug {
             name: "keep the results that were made from the real samples",
             breaks: "ExactOutput",
             file: "node/follow.rs",

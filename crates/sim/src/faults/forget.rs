@@ -117,17 +117,25 @@ impl World {
         self.now() < until || standing == Some(Standing::Expelled)
     }
 
-    /// Takes the holders of the newest block that has two, and then those of older ones, until `count` have gone.
-    pub(super) fn lose_holders(&mut self, count: usize, absence: Absence, duration: Duration) -> Option<()> {
+    /// Takes the holders of the newest or the oldest block that has two, and then those of the next, until `count` have gone.
+    pub(super) fn lose_holders(
+        &mut self,
+        count: usize,
+        is_newest: bool,
+        absence: Absence,
+        duration: Duration,
+    ) -> Option<()> {
         let view = &self.control.records.view;
         let is_input =
             |label: &Label| view.run_id() == Some(label.run) && matches!(label.key, Key::Input { .. });
         let labels = self.disks.iter().flat_map(|disk| disk.image.blocks.keys().copied());
         let mut labels = Vec::from_iter(labels.filter(is_input));
         labels.sort_unstable();
+        if is_newest {
+            labels.reverse();
+        }
         let is_running = |&node: &usize| self.network.listeners.contains_key(&Host::Node(node));
-        let pairs =
-            labels.iter().rev().map(|&label| Vec::from_iter(self.holders_of(label).filter(is_running)));
+        let pairs = labels.iter().map(|&label| Vec::from_iter(self.holders_of(label).filter(is_running)));
         let mut nodes = Vec::new();
         for node in pairs.filter(|holders| holders.len() >= 2).flatten() {
             nodes.extend((nodes.len() < count && !nodes.contains(&node)).then_some(node));

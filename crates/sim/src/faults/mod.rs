@@ -193,7 +193,8 @@ pub enum Fault {
         absence: Absence,
         duration: Duration,
     },
-    /// The same for the nodes that have the snapshot at the floor.
+    /// The same for the two that have the oldest block, and for those that have the snapshot at the floor.
+    LoseOldestHolders(Absence, Duration),
     LoseSavers(Absence, Duration),
     /// The next block that extends a flush reaches one node only, which the scan of this successor misses.
     OverruleInPart(Successor),
@@ -537,7 +538,10 @@ impl World {
                 self.mischief.pending_forget =
                     Some(PendingForget { after: self.newest_block()?, absence, duration })
             }
-            Fault::LoseHolders { count, absence, duration } => self.lose_holders(count, absence, duration)?,
+            Fault::LoseHolders { count, absence, duration } => {
+                self.lose_holders(count, true, absence, duration)?
+            }
+            Fault::LoseOldestHolders(absence, duration) => self.lose_holders(2, false, absence, duration)?,
             Fault::LoseSavers(absence, duration) => self.lose_savers(absence, duration),
             Fault::OverruleInPart(by) => self.mischief.overruling = Some(overrule::Awaited::LongerBlock(by)),
             Fault::StopReading(reading, duration) => {

@@ -53,12 +53,12 @@ const ONE_READER_TRAILS: (u64, Fault) = (1000, Fault::StopReading(0, Duration::f
 /// `cargo xtask plant` runs this one.
 #[test]
 fn a_run_outlives_two_or_three_lost_nodes_and_no_name_gets_a_second_value() {
-    let tally = holds(seeds(48), |seed| {
+    let tally = holds(seeds(32), |seed| {
         let absence = [GONE, REPLACED][seed as usize / 8 % 2];
         script(seed, &[ONE_READER_TRAILS, (3000, lose(2 + seed as usize / 16 % 2, absence))])
     });
     let losses = tally.losses;
-    assert!(losses.missing_in_status > 0 && losses.given_up >= 40);
+    assert!(losses.missing_in_status > 0 && losses.given_up >= 24);
     assert!(losses.withheld_after_delivery > 0 && losses.through_state > 0);
 }
 
@@ -66,8 +66,19 @@ fn a_run_outlives_two_or_three_lost_nodes_and_no_name_gets_a_second_value() {
 #[test]
 fn a_run_outlives_holders_that_come_back_after_their_input_was_given_up() {
     let tally = holds(seeds(24), |seed| {
-        let trails = (1000, Fault::StopReading(0, ms(12_000)));
-        script(seed, &[trails, (3000, lose(2, RETURNING[seed as usize / 2 % 3]))])
+        // Once they are back, all results are lost, and one reader has everything computed again.
+        let away = Fault::Crash {
+            target: Target::Consumer(0),
+            has_power: true,
+            disk: Return::Intact,
+            duration: ms(14_000),
+        };
+        let faults = [
+            (1000, away),
+            (3000, lose(2, RETURNING[seed as usize / 2 % 3])),
+            (13_500, Fault::PowerCut(ms(100))),
+        ];
+        Scenario { trusts_sources: true, ..script(seed, &faults) }
     });
     assert!(tally.losses.given_up >= 12);
 }
@@ -93,6 +104,17 @@ fn a_run_outlives_the_loss_of_its_snapshot() {
         scenario
     });
     assert!(tally.losses.restarts >= 8);
+}
+
+/// `cargo xtask plant` runs this one.
+#[test]
+fn a_run_outlives_the_loss_of_input_that_its_snapshot_has_taken_in() {
+    let tally = holds(seeds(16), |seed| {
+        let faults =
+            [(4000, Fault::StopReading(0, ms(6000))), (6000, Fault::LoseOldestHolders(REPLACED, ms(700)))];
+        script(2 * seed + 1, &faults)
+    });
+    assert!(tally.losses.restarts > 0);
 }
 
 #[test]

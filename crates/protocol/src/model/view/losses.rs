@@ -166,6 +166,25 @@ mod tests {
     }
 
     #[test]
+    fn a_loss_renames_the_snapshots_beyond_its_floor_and_a_restart_that_one_too() {
+        let mut view = View::default();
+        let keys = |view: &View| [60, 120].map(|at| view.snapshot_key(Position(at), 0));
+        let [floor, later] = keys(&view);
+        view.losses.edit(ViewVersion(5)).given_up.push(loss(5, 60, &[(0, 8)]));
+        let after_loss = keys(&view);
+        assert!(after_loss[0] == floor && after_loss[1] != later && !view.is_zeros(floor));
+        view.losses
+            .edit(ViewVersion(7))
+            .given_up
+            .push(Loss { restart: Some(Position(60)), ..loss(7, 60, &[]) });
+        assert_eq!(
+            [floor, keys(&view)[0], keys(&view)[1]].map(|key| view.is_zeros(key)),
+            [false, true, false]
+        );
+        assert_ne!(keys(&view)[1], after_loss[1]);
+    }
+
+    #[test]
     fn a_summary_takes_in_only_what_the_floor_has_passed_and_keeps_the_names_of_snapshots() {
         let given_up = vec![loss(5, 0, &[(0, 2)]), loss(7, 60, &[(0, 8), (1, 9)]), loss(9, 120, &[(0, 13)])];
         let mut losses = Losses { given_up, ..Losses::default() };

@@ -71,3 +71,27 @@ impl Exposure {
         self.exposed
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use retune_compiler::NodeId;
+
+    use super::*;
+    use crate::ViewVersion;
+
+    #[test]
+    fn a_process_that_goes_may_have_used_all_that_was_stored_then_but_nothing_later() {
+        let mut view = crate::fixture::view();
+        let mut exposure = Exposure::default();
+        let mut after = |change: fn(&mut Member), stored| {
+            let (old, version) = (view.clone(), view.version().next().max(ViewVersion(2)));
+            change(&mut view.roster.edit(version)[NodeId(1)]);
+            exposure.follow(&old, &view, false, stored, stored - 1);
+            exposure.until()
+        };
+        assert_eq!(after(|member| member.state = State::Draining, 10), 0);
+        assert_eq!(after(|member| member.boot += 1, 20), 20);
+        assert_eq!(after(|member| member.state = State::Down, 30), 30);
+        assert_eq!(after(|member| (member.state, member.boot) = (State::Up, 9), 40), 30);
+    }
+}
