@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use retune_protocol::node::ReadError;
 use retune_sim::scenario::When;
 use retune_sim::{Fault, Scenario};
 
@@ -23,6 +24,17 @@ fn a_handover_note_outlives_its_source_the_controllers_and_a_power_cut() {
         Scenario { has_handovers: true, faults, ..night(seed, 0) }
     });
     assert!(tally.handovers_found >= 16, "{tally:?}");
+}
+
+#[test]
+fn a_scan_waits_for_a_note_that_no_node_can_read_for_a_while() {
+    let tally = holds(0..4, |seed| {
+        let failing = Fault::FailingReads { node: None, error: ReadError::Io, duration: ms(4000) };
+        let restart = Fault::RestartSource { feed: 0, contradicts: false, zombie: None };
+        let faults = [failing, Fault::PowerCut(ms(300)), restart].map(|fault| (When::After(ms(2000)), fault));
+        Scenario { has_handovers: true, faults: faults.into(), ..night(seed, 0) }
+    });
+    assert!(tally.handovers_found >= 4, "{tally:?}");
 }
 
 #[test]

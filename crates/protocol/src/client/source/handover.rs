@@ -19,6 +19,8 @@ const NOTES_PER_TURN: u64 = u64::MAX / MAX_FRAME;
 pub(super) struct Handover {
     /// The newest note that a scan has found.
     found: Option<(Key, Bytes)>,
+    /// The newest that a node has, and could not read.
+    unread: Option<Key>,
     /// Our own, and how many we have left.
     note: Option<Bytes>,
     serial: u64,
@@ -40,9 +42,16 @@ impl Handover {
 
     /// Takes the note that a node has sent with its answer to a scan.
     pub fn find(&mut self, label: Label, note: Bytes) {
-        if checksum(&note) == label.crc && self.found.as_ref().is_none_or(|(key, _)| *key < label.key) {
+        if checksum(&note) != label.crc {
+            self.unread = self.unread.max(Some(label.key));
+        } else if self.found.as_ref().is_none_or(|(key, _)| *key < label.key) {
             self.found = Some((label.key, note));
         }
+    }
+
+    /// Whether the scan must be repeated, since no node could read the newest note. Reads may fail on all at once, and pass.
+    pub fn take_is_unread(&mut self) -> bool {
+        self.unread.take() > self.found.as_ref().map(|(key, _)| *key)
     }
 
     pub fn leave(&mut self, note: Bytes) {

@@ -101,6 +101,10 @@ impl Source {
         let Some(Conclusion { findings, roster, write_offs }) = found.filter(|_| is_current) else {
             return Ok(());
         };
+        if self.handover.take_is_unread() {
+            scan.repeat();
+            return Ok(());
+        }
         let (writer, found) = Writer::new(id.clone(), findings, agent.view())?;
         // Nodes that were given up have acknowledged tokens. A new source is refused for that. One that has begun
         // keeps its buffer, and its recovery scan goes on until they are back or the floor has passed those tokens.

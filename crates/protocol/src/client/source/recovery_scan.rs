@@ -75,6 +75,11 @@ impl RecoveryScan {
         }
     }
 
+    /// Has every node asked again, in a while.
+    pub fn repeat(&mut self) {
+        self.answers.clear();
+    }
+
     /// Where the next page of `node` begins. `None` if it has sent them all.
     fn next_frame(&self, node: NodeId) -> Option<u64> {
         self.answers.get(&node).map_or(Some(0), |answer| answer.next_frame)

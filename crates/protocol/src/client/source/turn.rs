@@ -93,7 +93,9 @@ impl Source {
     /// Follows the view. Fails once the turn is over, or a later incarnation has begun.
     pub(super) fn follow_turn(&mut self) -> Result<(), Failure> {
         let Some(id) = self.phase.identity().cloned() else { return Ok(()) };
-        let Some(turn) = self.agent.view().turn_of(id.source, id.secret) else {
+        // The view can show our own renewal before the answer comes.
+        let is_ours = |turn: &Turn| turn.incarnation == id.incarnation || self.renewal.is_some();
+        let Some(turn) = self.agent.view().turn_of(id.source, id.secret).filter(is_ours) else {
             return Err(self.outcome(&id));
         };
         let Turn { frames: Range { end, .. }, is_first, incarnation } = turn;

@@ -30,8 +30,20 @@ impl Storage {
         }
     }
 
+    /// A source's newest note, if it has any. One that may only be unreadable for a while has no bytes. `None` while it is
+    /// being read.
+    pub(super) fn newest_handover(&mut self, source: SourceId) -> Option<(Option<Label>, Bytes)> {
+        let is_theirs = |label: &Label| matches!(label.key, Key::Handover { source: of, .. } if of == source);
+        let suspects = self.block_index.quarantine().undecided().map(|item| item.label);
+        let (unread, readable) = (suspects.filter(is_theirs).max_by_key(|it| it.key), self.handovers(source).next_back());
+        match readable.filter(|it| Some(it.key) >= unread.map(|it| it.key)) {
+            Some(label) => Some((readable, self.block_index.body(label.key)?)),
+            None => Some((unread, Bytes::new())),
+        }
+    }
+
     /// The notes of a source that are synced and readable, oldest first.
-    pub(super) fn handovers(&self, source: SourceId) -> impl DoubleEndedIterator<Item = Label> {
+    fn handovers(&self, source: SourceId) -> impl DoubleEndedIterator<Item = Label> {
         let first = |source| Key::Handover { source, incarnation: Incarnation(0), serial: 0 };
         self.block_index.held.range(first(source)..first(source + 1)).map(|(_, held)| held.item.label)
     }

@@ -314,8 +314,7 @@ impl Storage {
             *fence = incarnation;
             self.repair.stop_awaiting(cx.agent.now, source);
         }
-        let handover = self.handovers(source).next_back().filter(|_| from_frame == 0);
-        let Some(note) = handover.map_or(Some(Bytes::new()), |it| self.block_index.body(it.key)) else {
+        let Some((handover, note)) = (from_frame == 0).then(|| self.newest_handover(source)).unwrap_or(Some(Default::default())) else {
             // It is being read.
             self.early_scans.insert(from, scan);
             return;
