@@ -51,6 +51,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [Forgotten nodes](forgotten-nodes.md): why forgetting a node does not let a source write without it, and what the waiver risks.
 - [Going on without a whole host](lost-hosts.md): a committed rule demands two hosts, so a restarted source can do without one.
 - [Two hosts](two-hosts.md): why no timer waives that rule, and how room is counted by host.
+- [Moving a slice](moving-a-slice.md): how the turn to write passes between running sources and gateways, with no scan.
 - [Placing sources](placing-sources.md): a slice moves to a calmer host when its source stays late.
 - [Small hosts](small-hosts.md): one rule for which hosts serve, in place of a check at each join.
 - [The block store](block-store.md): direct I/O from recycled buffers, with one sync for each group of blocks.

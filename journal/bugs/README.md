@@ -27,7 +27,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C123](C123-up-on-a-full-file-system.md) | `retune up` does not start a cluster again on a full file system |  | [test_storage_up_on_a_full_file_system.py](../../checks/finds/storage/test_storage_up_on_a_full_file_system.py) | `up` itself needs no room now. A controller's own store still does |
 | [C122](C122-large-blocks-on-a-small-node.md) | A small node that must hold large blocks goes beyond its `--memory` |  | [test_storage_large_blocks.py](../../checks/finds/storage/test_storage_large_blocks.py) | No fix was tried |
 | [F57](F57-no-repair-on-full-file-systems.md) | Copies are not restored on replaced disks if the file systems fill before `--disk` |  | [test_storage_repair_on_full_file_systems.py](../../checks/finds/storage/test_storage_repair_on_full_file_systems.py) | `--disk` is held to the file system's size. Other files are not counted |
-| [C150](C150-given-up-more-often.md) | Accepting the loss of two holders gives up acknowledged input more often |  | [forgotten.rs](../../crates/sim/tests/main/forgotten.rs) | No fix was tried |
 | [C104](C104-cut-off-from-the-jurors.md) | A source with only the right to feed waits while it is cut off from most of its jurors |  | [a_source_goes_on_while_it_is_cut_off_from_most_of_its_jurors](../../crates/sim/tests/main/juries.rs) | Nothing. A node could carry its ballots |
 | [C112](C112-no-mend-on-full-disks.md) | Once kept input has filled the disks, a mend with more state than the failed scan is refused | f363b706 | [test_heirs.py](../../tests/guests/test_heirs.py) | A mend with no more state is taken |
 | [C151](C151-long-firings-on-full-disks.md) | A program with long firings stops on full disks |  | [long.rs](../../crates/sim/tests/main/long.rs) | No fix was tried |
@@ -111,6 +110,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A145](A145-a-lagging-clock-beside-a-delay.md) | A lagging clock was believed once the rest of the array was delayed | with its tests | [lagging.rs](../../crates/gateway/tests/main/lagging.rs) | A path with a steady delay stays doubted if the others get it too |
 | [A146](A146-half-of-the-clocks.md) | If half of the clocks were wrong alike, they could be believed for good | with its tests | [lagging.rs](../../crates/gateway/tests/main/lagging.rs) | Protocol. The right half is doubted too |
 | [B106](B106-a-vote-from-inside-a-burst.md) | The leader kept a vote from inside a burst, and timely heaps were doubted | with its tests | [clocks.rs](../../crates/gateway/tests/main/clocks.rs) | None |
+| [B200](B200-a-note-that-no-node-could-read.md) | A source found no handover note while reads failed on every node | with its test | [handovers.rs](../../crates/sim/tests/main/handovers.rs) | A scan may wait for the note |
+| [C150](C150-given-up-more-often.md) | A test met a stated limit by chance, and more often than it allowed | with its test | [forgotten.rs](../../crates/sim/tests/main/forgotten.rs) | None |
 | [B110](B110-input-freed-with-no-output.md) | The simulator took discarded input for lost | with its tests | [replacements.rs](../../crates/sim/tests/main/replacements.rs) | None |
 | [A121](A121-a-lagging-clock-beside-early-heaps.md) | A clock that lagged was believed while the other antennas' heaps looked early | with its tests | [adversary.rs](../../crates/gateway/tests/main/adversary.rs) | A lone antenna that falls behind is salvaged |
 | [A120](A120-elections-widen-the-clock.md) | Each change of leader widened the tolerance for a clock that was ahead | with its tests | [adversary.rs](../../crates/gateway/tests/main/adversary.rs) | Protocol |

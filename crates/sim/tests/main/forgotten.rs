@@ -75,26 +75,15 @@ fn the_first_seeds_deliver_nothing_from_nodes_that_a_source_has_gone_on_without(
 /// `cargo xtask plant` runs this one. With a jury, the test above no longer shows it if the holders are let back in.
 #[test]
 fn the_first_seeds_deliver_nothing_from_nodes_that_a_member_has_gone_on_without() {
-    let ms = Duration::from_millis;
-    let deaf = Fault::OneWay { target: Target::Source(0), is_mute: false, duration: ms(100) };
-    let duration = AWAY + ms(1390);
+    // One reader asks for the fifth frame's output only when the holders are back.
+    let duration = AWAY + Duration::from_millis(1390);
     let late = Fault::Crash { target: Target::Consumer(0), has_power: true, disk: Return::Intact, duration };
-    let scenario = |index| {
-        let faults = [(5000, deaf), (4500, late), (5100, forget_both(index, true)), (5101, OTHER_BYTES)];
+    let tally = holds(0..24, |index| {
+        // They go as the second of them syncs that frame, so it has never been acknowledged.
+        let faults = [(4500, late), (4900, Fault::ForgetNextHolders(ABSENCES[index as usize % 3], AWAY))];
         Scenario { trusts_sources: true, ..script(index, 30, 1000, &faults) }
-    };
-    let mut sweep = retune_sim::sweep(0..24, scenario, || ());
-    // Now and then the newest block has been acknowledged, and so the operator has given that up.
-    let given_up = sweep
-        .failures
-        .extract_if(.., |(_, it)| {
-            it.what.starts_with("source 0 found") && it.what.ends_with("were acknowledged")
-        })
-        .count();
-    println!("{sweep}");
-    assert!(sweep.failures.is_empty() && given_up <= 2, "a promise was broken");
-    retune_sim::open_bug("C150", || assert!(given_up <= 1));
-    assert!(sweep.tally.expulsions > 0, "no source went on without the holders");
+    });
+    assert!(tally.expulsions >= 12, "too few sources went on without the holders: {tally:?}");
 }
 
 /// `cargo xtask plant` runs this one. Unlike the two above, it does not depend on how long a block takes to store.

@@ -71,9 +71,10 @@ impl Handover {
         self.note.is_none() || (self.label.is_some() && agent.view().count_copies(&nodes) >= 2)
     }
 
-    /// Sends the note to the nodes that lack it, which include any that are new or have restarted.
-    pub fn send(&mut self, agent: &mut Agent, id: &Identity) {
-        let Some(note) = &self.note else { return };
+    /// Sends the note to the nodes that lack it, which include any that are new or have restarted. A new note waits while
+    /// the source `is_yielding`, since its successor's rank above it, although they may be older.
+    pub fn send(&mut self, agent: &mut Agent, id: &Identity, is_yielding: bool) {
+        let Some(note) = self.note.as_ref().filter(|_| self.label.is_some() || !is_yielding) else { return };
         let key = Key::Handover { source: id.source, incarnation: id.incarnation, serial: self.serial };
         let label = self.label.filter(|it| it.key == key).unwrap_or_else(|| {
             (self.holders, self.due) = Default::default();

@@ -391,7 +391,7 @@ impl Source {
         if self.turn.is_outdated {
             return Ok(());
         }
-        self.handover.send(agent, &writer.id);
+        self.handover.send(agent, &writer.id, self.turn.until().is_some());
         if let Some(end) = agent.view().sources[writer.id.source].end.filter(|&end| writer.cursor > end) {
             return Err(Failure::Refused(format!("the stream was closed after {end} tokens")));
         }

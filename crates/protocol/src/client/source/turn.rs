@@ -44,7 +44,7 @@ impl OwnTurn {
     }
 
     /// The first frame that it must not send.
-    fn until(&self) -> Option<u64> {
+    pub fn until(&self) -> Option<u64> {
         self.edge.or(self.offer.map(|(_, edge)| edge))
     }
 }

@@ -35,7 +35,8 @@ impl Storage {
     pub(super) fn newest_handover(&mut self, source: SourceId) -> Option<(Option<Label>, Bytes)> {
         let is_theirs = |label: &Label| matches!(label.key, Key::Handover { source: of, .. } if of == source);
         let suspects = self.block_index.quarantine().undecided().map(|item| item.label);
-        let (unread, readable) = (suspects.filter(is_theirs).max_by_key(|it| it.key), self.handovers(source).next_back());
+        let (unread, readable) =
+            (suspects.filter(is_theirs).max_by_key(|it| it.key), self.handovers(source).next_back());
         match readable.filter(|it| Some(it.key) >= unread.map(|it| it.key)) {
             Some(label) => Some((readable, self.block_index.body(label.key)?)),
             None => Some((unread, Bytes::new())),

@@ -314,7 +314,9 @@ impl Storage {
             *fence = incarnation;
             self.repair.stop_awaiting(cx.agent.now, source);
         }
-        let Some((handover, note)) = (from_frame == 0).then(|| self.newest_handover(source)).unwrap_or(Some(Default::default())) else {
+        let Some((handover, note)) =
+            (from_frame == 0).then(|| self.newest_handover(source)).unwrap_or(Some(Default::default()))
+        else {
             // It is being read.
             self.early_scans.insert(from, scan);
             return;
