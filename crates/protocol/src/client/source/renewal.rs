@@ -47,6 +47,10 @@ impl Source {
 
     pub(super) fn renew(&mut self, is_stuck: bool) {
         let Some(&Identity { run, source, incarnation, secret, .. }) = self.phase.identity() else { return };
+        // A successor's own is out of date if its predecessor has renewed.
+        let newest =
+            if self.turn.is_outdated { self.agent.view().sources[source].incarnation } else { incarnation };
+        self.turn.renewed = newest.next();
         self.renewal =
             Some(self.agent.request(Request::Renew { run, source, incarnation, is_stuck, secret }));
     }
@@ -61,7 +65,7 @@ impl Source {
             // When very many sources renew at once, the request log may have no room for all. The view says it too.
             Err(Failure::OutcomeUnknown) => {
                 let turn = self.agent.view().turn_of(id.source, id.secret);
-                turn.map(|turn| turn.incarnation).filter(|&it| it > id.incarnation)
+                turn.map(|turn| turn.incarnation).filter(|&it| it == self.turn.renewed)
             }
             Err(failure) => return Err(failure),
         };
@@ -174,6 +178,17 @@ mod tests {
         assert_eq!(learn(SECRET, false), Ok(()));
         assert_eq!(learn(Secret([2; 16]), false), Err(Failure::Fenced));
         assert_eq!(learn(Secret([2; 16]), true), Err(Failure::Absent));
+    }
+
+    #[test]
+    fn a_source_that_has_asked_for_no_renewal_is_fenced_even_by_one_with_its_own_secret() {
+        let learn = |is_renewing: bool, incarnation| {
+            let mut source = renewing();
+            source.renewal.take_if(|_| !is_renewing);
+            source.agent.resolved.view.sources.edit(ViewVersion(2))[0].incarnation = Incarnation(incarnation);
+            source.advance()
+        };
+        assert_eq!([learn(false, 2), learn(true, 3)], [Err(Failure::Fenced), Err(Failure::Fenced)]);
     }
 
     /// One that has asked to adopt the `findings` of its first scan.

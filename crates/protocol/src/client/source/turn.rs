@@ -11,6 +11,7 @@ use super::filling::{Filling, Role};
 use super::handover::Handover;
 use super::opening::Phase;
 use super::writer::{Identity, Writer};
+use crate::Incarnation;
 use crate::failure::Failure;
 use crate::model::frames::frame_from;
 use crate::model::view::Turn;
@@ -32,6 +33,8 @@ pub(super) struct OwnTurn {
     offer: Option<(u64, u64)>,
     /// The first frame of its successor.
     edge: Option<u64>,
+    /// The incarnation that its last request for a renewal would begin.
+    pub renewed: Incarnation,
     /// The first frame that it may not begin for now.
     pub until_frame: u64,
     /// Whether its predecessor has begun a new incarnation, for want of a jury. It then waits, and does the same.
@@ -94,7 +97,10 @@ impl Source {
     pub(super) fn follow_turn(&mut self) -> Result<(), Failure> {
         let Some(id) = self.phase.identity().cloned() else { return Ok(()) };
         // The view can show our own renewal before the answer comes.
-        let is_ours = |turn: &Turn| turn.incarnation == id.incarnation || self.renewal.is_some();
+        let is_ours = |turn: &Turn| {
+            turn.incarnation == id.incarnation
+                || (self.renewal.is_some() && turn.incarnation == self.turn.renewed)
+        };
         let Some(turn) = self.agent.view().turn_of(id.source, id.secret).filter(is_ours) else {
             return Err(self.outcome(&id));
         };
