@@ -315,7 +315,7 @@ impl Storage {
             self.repair.stop_awaiting(cx.agent.now, source);
         }
         let Some((handover, note)) =
-            (from_frame == 0).then(|| self.newest_handover(source)).unwrap_or(Some(Default::default()))
+            (if from_frame == 0 { self.newest_handover(source) } else { Some(Default::default()) })
         else {
             // It is being read.
             self.early_scans.insert(from, scan);
