@@ -52,6 +52,14 @@ A block that repair moves can escape one survey, so it takes two. A wrong findin
 - A source counted its tokens of a given-up frame as acknowledged in a list that a renewal drops, and then waited for ever. It now works that out from the view. 2 of 400 seeds with drawn faults beside the loss met it.
 - After a power cut all nodes are in doubt, so every frame looked as if it had been dealt to a lost node, and a running source lost eight frames that it still had.
   Unreported frames are now given up only if something known is missing too, or two hosts are down.
+- The frames beyond a dead source's last block had no bound where every frame went to a lost node, and the leader filled 80 GB listing them. They now end after 256.
+
+## What was measured
+
+On real processes, six hosts with two gateways lost a home and a worker with their disks, under `--give-up-after 2`. Output was back 0.4 s and 0.5 s after the time was up, and exact outside the withheld tokens.
+That is two runs, on a busy machine.
+
+Twelve rules were undone in turn, and the simulator caught ten. The renaming of snapshots and the bound for a dead node's tasks are held only by unit tests.
 
 ## Not done
 

@@ -28,6 +28,9 @@ use crate::{Link, Time};
 const SURVEY_TIME_PARTS: u32 = 5;
 /// The names of the suspects may take this much of the view. Any further ones go unnamed.
 const MAX_SUSPECTS_BYTES: usize = 1024;
+/// How far a source that has gone is taken to have got beyond its last known block, if every frame from there on goes
+/// to a lost node, as they all do in a small ring.
+const MAX_UNREPORTED_FRAMES: usize = 256;
 
 /// What this leader has found out about lost input.
 #[derive(Default)]
@@ -204,7 +207,8 @@ impl LossWatch {
             let tokens = frame_tokens(&run.graph, entry.input, frame);
             !tokens.is_empty() && tokens.start < run.bounds.ends[entry.input]
         };
-        gaps.chain((reach..).take_while(went_to_a_lost_node)).filter(is_in_stream).collect()
+        let tail = (reach..).take(MAX_UNREPORTED_FRAMES).take_while(went_to_a_lost_node);
+        gaps.chain(tail).filter(is_in_stream).collect()
     }
 
     /// For `status`.
