@@ -162,7 +162,7 @@ def mutations(a):
         choices = [[b"\4", 1, run, 1, *name, *via, b"\1", 0, b"\0"], [encode(FETCH), run, b"\0", number, 0]]
         if a.right == "feed":
             choices += [
-                [encode(OFFER), *label, b"\2", 0, 1, 1],
+                [encode(OFFER), *label, b"\2", 0, 1, 1, 0],
                 [encode(SURVEY), run, 0, 1, number, 0],
                 [encode(WRITE), *label, SECRET, b"\1", 0, bytes(16), b"\1", 0, 1, 1, 1, bytes(16), b"\1", 1, 0],
                 [encode(rogue.BALLOT), *label, SECRET, b"\0"],
@@ -234,7 +234,7 @@ def surveys(a):
 def offers_of_old_frames(a):
     """A node that lacks a block fetches a copy to compare the offer with."""
     labels = [a.label(number, 0, 1, BLOCK_BYTES) for number in range(max(0, a.frame - 220), a.frame - 8)]
-    many = b"".join(frame(encode(OFFER, label, 0, 0)) for label in labels)
+    many = b"".join(frame(encode(OFFER, label, 0, 0, 0)) for label in labels)
     a.crowd(a.nodes, 2, lambda _: many, pause=0.01)
 
 

@@ -223,7 +223,7 @@ fn a_rectangle_is_written_and_read_as_it_always_was() {
 #[test]
 fn turns_are_written_as_they_always_were() {
     let sender = json!({"secret": Vec::from_iter(1..=16), "incarnation": 303, "from_frame": 304});
-    let slice = json!({"changed": 302, "senders": [sender], "hosts": [[305, [1, 2, 3, 4]], [306, null]]});
+    let slice = json!({"changed": 302, "senders": [sender], "moved_in": 308, "hosts": [[305, [1, 2, 3, 4]], [306, null]]});
     let view = View { turns: section(json!({"slices": {"301": slice}, "cleared": 307})), ..View::default() };
     assert_golden("moves/", view.update_since(ViewVersion(0)).entries());
 }

@@ -155,6 +155,8 @@ pub enum Message {
         found_on: Nodes,
         /// Of its view. A node that has yet to hear of it may be about to free older input.
         version: ViewVersion,
+        /// The version in which the slice was last moved, or zero. A node must have it to know the sender.
+        moved_in: ViewVersion,
     },
     Grant {
         label: Label,

@@ -214,7 +214,8 @@ impl Block {
         let (copy, found_on, version) =
             (&mut self.copies[index], self.found_on.clone(), agent.view().version());
         copy.state = State::Offered;
-        agent.send(Link::Node(copy.node), Message::Offer { label: self.label, found_on, version });
+        let (node, moved_in) = (copy.node, agent.view().turns.moved_in(self.place().1));
+        agent.send(Link::Node(node), Message::Offer { label: self.label, found_on, version, moved_in });
     }
 
     pub fn send(&mut self, agent: &mut Agent, index: usize, state: State) {

@@ -198,8 +198,9 @@ impl Controller {
         let successor = self.ingest.take_successor(observed!(self), source, edge).filter(|_| has_room);
         let Some((successor, turn)) = successor.zip(self.view().turn_of(source, secret)) else { return DONE };
         let sender = |secret, from_frame| Sender { secret, incarnation: turn.incarnation, from_frame };
-        *self.edit_senders(source) =
-            vec![sender(secret.hash(), turn.frames.start), sender(successor.secret, edge)];
+        let (version, senders) =
+            (self.log.next(), [sender(secret.hash(), turn.frames.start), sender(successor.secret, edge)]);
+        edit!(self, turns).begin_move(version, source, senders);
         self.set_moved_host(source, edge, successor.host);
         if let Some(pending) = self.callers.take_request(successor.request) {
             self.attempt(pending);

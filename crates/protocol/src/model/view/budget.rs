@@ -51,7 +51,7 @@ impl SourceEntry {
 impl Turns {
     /// The most that one slice takes, of the budget of the sources.
     pub(crate) const SLICE_BYTES: usize =
-        2 * NUMBER + 2 * (size_of::<SecretHash>() + 2 * NUMBER) + MAX_HOSTS * (NUMBER + 5);
+        3 * NUMBER + 2 * (size_of::<SecretHash>() + 2 * NUMBER) + MAX_HOSTS * (NUMBER + 5);
 }
 
 impl Subscription {

@@ -29,6 +29,8 @@ struct MovedSlice {
     changed: ViewVersion,
     /// In order. There are two while the first drains, and none once the slice has been opened anew.
     senders: Vec<Sender>,
+    /// The version in which the newest sender got its turn.
+    moved_in: ViewVersion,
     /// Each with the first frame that is sent from it, in order.
     hosts: Vec<(u64, Option<HostId>)>,
 }
@@ -65,6 +67,16 @@ impl Turns {
 
     pub(crate) fn senders(&self, source: SourceId) -> &[Sender] {
         self.slices.get(&source).map_or(&[], |slice| &slice.senders)
+    }
+
+    /// The version in which a slice last got a new sender, or zero.
+    pub(crate) fn moved_in(&self, source: SourceId) -> ViewVersion {
+        self.slices.get(&source).map_or(ViewVersion(0), |slice| slice.moved_in)
+    }
+
+    pub(crate) fn begin_move(&mut self, version: ViewVersion, source: SourceId, senders: [Sender; 2]) {
+        let slice = self.edit(version, source);
+        (slice.senders, slice.moved_in) = (senders.into(), version);
     }
 
     /// The first frame of the second sender, while the first drains.
@@ -193,7 +205,7 @@ mod tests {
         let (incarnation, version) = (view.sources[0].incarnation, view.version().next());
         assert!(view.is_sent_by(0, incarnation, SECRET) && view.turn_of(0, successor).is_none());
         let sender = |secret: Secret, from_frame| Sender { secret: secret.hash(), incarnation, from_frame };
-        *view.turns.edit(version).edit_senders(version, 0) = vec![sender(SECRET, 0), sender(successor, 7)];
+        view.turns.edit(version).begin_move(version, 0, [sender(SECRET, 0), sender(successor, 7)]);
         assert_eq!([SECRET, successor].map(|it| view.turn_of(0, it).unwrap().frames), [0..7, 7..u64::MAX]);
         assert_eq!([SECRET, successor].map(|it| view.is_sent_by(0, incarnation, it)), [true, false]);
         view.turns.edit(version).edit_senders(version, 0).remove(0);

@@ -279,8 +279,8 @@ impl Storage {
         is_intact: impl Fn(u32) -> bool,
     ) {
         match (message, link) {
-            (Message::Offer { label, found_on, version }, _) => {
-                self.offered(cx, room, link, label, found_on, version)
+            (Message::Offer { label, found_on, version, moved_in }, _) => {
+                self.offered(cx, room, link, label, found_on, [version, moved_in])
             }
             (Message::Coming { label, notice }, _) => self.announced(cx, link, label, notice),
             (Message::Ballot { label, secret, is_shown }, _) => {

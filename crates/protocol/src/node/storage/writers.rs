@@ -35,6 +35,7 @@ struct Offer {
     label: Label,
     found_on: Nodes,
     version: ViewVersion,
+    moved_in: ViewVersion,
     until: Time,
     has_fetched: bool,
 }
@@ -76,12 +77,17 @@ impl Storage {
         from: Link,
         label: Label,
         found_on: Nodes,
-        version: ViewVersion,
+        [version, moved_in]: [ViewVersion; 2],
     ) {
         timeline::block(label, "offered");
         self.deferred.0.remove(&(from, label.key));
         let until = cx.agent.now + RETRY_INTERVAL;
-        self.consider_offer(cx, room, from, Offer { label, found_on, version, until, has_fetched: false });
+        self.consider_offer(
+            cx,
+            room,
+            from,
+            Offer { label, found_on, version, moved_in, until, has_fetched: false },
+        );
     }
 
     pub(super) fn resume_offers(&mut self, cx: &mut Context, room: usize) {
@@ -103,7 +109,9 @@ impl Storage {
         if may_find_room {
             cx.agent.hurry();
         }
+        cx.agent.need_view(from, offer.moved_in);
         let may_mend = may_find_room
+            || offer.moved_in > cx.agent.view().version()
             || outcome == Err(Refusal::NoCopy)
             || (outcome.is_err() && self.is_ahead_of_view(cx, label));
         if may_mend && cx.agent.now < offer.until && self.deferred.0.len() < MAX_DEFERRED_OFFERS {
@@ -281,8 +289,8 @@ mod tests {
     fn the_acknowledgement_of_an_earlier_block_leaves_the_offer_of_its_successor() {
         let (link, key) = (Link::Caller(1), Key::Input { frame: 9, source: 0 });
         let [earlier, label] = [1, 2].map(|it| Label::new(RunId(1), key, Incarnation(it), &[]));
-        let (found_on, version) = Default::default();
-        let offer = Offer { label, found_on, version, until: Time::ZERO, has_fetched: false };
+        let (found_on, version, moved_in) = Default::default();
+        let offer = Offer { label, found_on, version, moved_in, until: Time::ZERO, has_fetched: false };
         let mut deferred = DeferredOffers([((link, key), offer)].into());
         deferred.close(link, earlier);
         assert!(!deferred.is_empty());
