@@ -6,7 +6,7 @@
 use multiversion::multiversion;
 use wide::u8x16;
 
-use crate::bits::{Plane, places};
+use crate::bits::places;
 
 pub const GROUP: usize = 1024;
 pub const LANES: usize = GROUP / 8;
@@ -65,73 +65,69 @@ pub fn unpack(packed: &[u8], width: u8, plain: &mut [Group]) {
 /// How many bytes of a group do not fit some width.
 #[multiversion(targets("x86_64+avx512bw+popcnt", "x86_64+avx2+popcnt"))]
 pub fn count_misfits(plain: &Group, width: u8) -> usize {
-    let mut flags = Flags::NONE;
-    find_misfits(plain, width, &mut flags);
-    flags.words().iter().map(|word| word.count_ones() as usize).sum()
+    misfits(plain, width)
+        .0
+        .as_chunks()
+        .0
+        .iter()
+        .map(|&word| u64::from_le_bytes(word).count_ones() as usize)
+        .sum()
 }
 
-/// A bit for each value of a group: a byte for each lane, with a bit for each row.
-///
-/// It is aligned, since a vector that is stored across two cache lines cannot be loaded again until it has left the core.
-#[derive(Clone, Copy)]
-#[repr(align(64))]
-pub struct Flags(pub Row);
+/// The bytes of a group that do not fit some width: a byte for each lane, with a bit for each row.
+pub struct Misfits(Row);
 
-impl Flags {
-    pub const NONE: Flags = Flags([0; LANES]);
-
-    #[inline(always)]
-    pub fn words(&self) -> &Plane {
-        bytemuck::cast_ref(&self.0)
-    }
-}
-
-/// Flags the bytes of a group that do not fit some width.
 #[multiversion(targets("x86_64+avx512bw", "x86_64+avx2"))]
-pub fn find_misfits(plain: &Group, width: u8, misfits: &mut Flags) {
+pub fn misfits(plain: &Group, width: u8) -> Misfits {
     // This moves the values that fit to the bottom of the signed range, where one comparison tells them.
     let (shift, highest) = (0x80u8.wrapping_sub(lowest(width)), (u8::MAX >> (8 - width) ^ 0x80) as i8);
-    for (lane, flags) in misfits.0.iter_mut().enumerate() {
-        *flags = 0;
+    let mut flags: Row = [0; LANES];
+    for (lane, flags) in flags.iter_mut().enumerate() {
         for row in 0..8 {
             *flags |= u8::from(plain[row * LANES + lane].wrapping_add(shift) as i8 > highest) << row;
         }
     }
+    Misfits(flags)
+}
+
+/// The misfits of a page, which are listed together. Most groups have none or one, so a branch for each group
+/// would often be mispredicted.
+pub struct MisfitList {
+    /// The stretches of lanes that have some: their flags, and the place of their first byte.
+    stretches: Vec<([u8; STRETCH], usize)>,
+    len: usize,
 }
 
 const STRETCH: usize = u64::BITS as usize;
 
-/// A bit for each stretch of lanes that has a flag set, in up to 32 groups. Most groups have one misfit or none, so a
-/// branch for each would often be mispredicted.
-#[multiversion(targets("x86_64+avx512bw", "x86_64+avx2"))]
-fn flagged_stretches(groups: &[Flags]) -> u64 {
-    let mut flagged = 0;
-    for group in groups.iter().rev() {
-        for stretch in group.words().as_chunks::<{ STRETCH / 8 }>().0.iter().rev() {
-            flagged = flagged << 1 | u64::from(stretch.iter().fold(0, |any, word| any | word) != 0);
+impl MisfitList {
+    pub fn new(groups: usize) -> MisfitList {
+        MisfitList { stretches: vec![([0; STRETCH], 0); groups * LANES / STRETCH], len: 0 }
+    }
+
+    /// Adds those of group number `index`.
+    #[inline(always)]
+    pub fn add(&mut self, index: usize, misfits: &Misfits) {
+        for (stretch, flags) in misfits.0.as_chunks().0.iter().enumerate() {
+            self.stretches[self.len] = (*flags, index * GROUP + stretch * STRETCH);
+            self.len += usize::from(flags.iter().fold(0, |any, flag| any | flag) != 0);
         }
     }
-    flagged
-}
 
-/// Calls `visit` with the place of each flagged value, group by group and lane by lane, until it gives `None`.
-pub fn for_each_flagged(groups: &[Flags], mut visit: impl FnMut(usize) -> Option<()>) -> Option<()> {
-    const STRETCHES: usize = LANES / STRETCH;
-    const BATCH: usize = u64::BITS as usize / STRETCHES;
-    for (batch, some) in groups.chunks(BATCH).enumerate() {
-        for place in places(flagged_stretches(some)).map(|place| place as usize) {
-            let (group, first_lane) = (batch * BATCH + place / STRETCHES, place % STRETCHES * STRETCH);
-            let (flags, mut lanes) = (&groups[group].0[first_lane..][..STRETCH], u64::MAX);
+    /// Calls `visit` with the place of each, group by group and lane by lane, until it gives `None`.
+    pub fn try_for_each(&self, mut visit: impl FnMut(usize) -> Option<()>) -> Option<()> {
+        for (flags, first) in &self.stretches[..self.len] {
+            let mut lanes = u64::MAX;
             for (index, &flags) in flags.as_chunks().0.iter().enumerate() {
-                lanes ^= u64::from(u8x16::from_array(flags).simd_eq(u8x16::splat(0)).to_bitmask()) << (16 * index);
+                lanes ^=
+                    u64::from(u8x16::from_array(flags).simd_eq(u8x16::splat(0)).to_bitmask()) << (16 * index);
             }
             for lane in places(lanes).map(|lane| lane as usize) {
-                let first = group * GROUP + first_lane + lane;
-                places(flags[lane].into()).try_for_each(|row| visit(first + row as usize * LANES))?;
+                places(flags[lane].into()).try_for_each(|row| visit(first + row as usize * LANES + lane))?;
             }
         }
+        Some(())
     }
-    Some(())
 }
 
 /// Keeps the low `WIDTH` bits of a lane's eight values.

@@ -102,7 +102,7 @@ impl Packing {
         if !is_worth(likely.into_iter().sum()) {
             return None;
         }
-        let (mut len, mut scratch) = (header.len(), page::Scratch::default());
+        let mut len = header.len();
         let mut body = Buffer::new(layout.most_packed_bytes());
         body[..len].copy_from_slice(&header);
         see(&header);
@@ -113,7 +113,7 @@ impl Packing {
                 .get(cell.rows.end * row_bytes + cell.columns.start * cell.rows.len()..)
                 .unwrap_or(&plain[plain.len()..]);
             let written =
-                page::write(cell.gather(plain, row_bytes, &mut room), ahead, code, &mut body[len..], &mut scratch);
+                page::write(cell.gather(plain, row_bytes, &mut room), ahead, code, &mut body[len..]);
             see(&body[len..][..written]);
             len += written;
         }

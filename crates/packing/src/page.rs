@@ -4,7 +4,7 @@
 //! byte that did not fit. In a Rice code, the groups are followed by half the length of each one's tail, in a byte,
 //! and by those tails. Other numbers have two bytes, the low one first. A short last group is filled up with zeros.
 
-use crate::groups::{self, Flags, GROUP, Group, count_misfits, find_misfits, for_each_flagged, packed_bytes};
+use crate::groups::{self, GROUP, Group, MisfitList, count_misfits, misfits, packed_bytes};
 use crate::hint::{CACHE_LINE, draw_near};
 use crate::{bits, rice};
 
@@ -125,7 +125,7 @@ pub fn most_bytes(len: usize) -> usize {
 
 /// The best code for a page of `len` bytes and the size that it would give, going by the first group of `plain`.
 pub fn judge(plain: &[u8], len: usize) -> (Code, usize) {
-    let (mut spare, mut too_large) = (None, [GROUP; 9]);
+    let (mut spare, mut too_large) = ([0; GROUP], [GROUP; 9]);
     let sample = padded(&plain[..plain.len().min(GROUP)], &mut spare);
     for width in (1..=8).rev() {
         let count = count_misfits(sample, width);
@@ -146,53 +146,39 @@ pub fn judge(plain: &[u8], len: usize) -> (Code, usize) {
     (best, HEAD + len.div_ceil(GROUP) * size(best))
 }
 
-/// What writing a page needs for each of its groups. It serves for one page after another.
-#[derive(Default)]
-pub struct Scratch {
-    codes: Vec<rice::Codes>,
-    misfits: Vec<Flags>,
-}
-
 /// Returns how much of `body` it took, which is never over [`most_bytes`].
 /// Meanwhile it fetches as many bytes of `ahead` from memory.
-pub fn write(plain: &[u8], ahead: &[u8], code: Code, body: &mut [u8], scratch: &mut Scratch) -> usize {
+pub fn write(plain: &[u8], ahead: &[u8], code: Code, body: &mut [u8]) -> usize {
     let body = &mut body[..most_bytes(plain.len())];
     let mut codes = [code].into_iter().chain((code.width() + 1..8).chain([8]).map(Code::Fixed));
-    codes.find_map(|code| write_in(plain, ahead, code, body, scratch)).expect("eight bits need no patches")
+    codes.find_map(|code| write_in(plain, ahead, code, body)).expect("eight bits need no patches")
 }
 
 /// Gives up once the tails and the patches take more than the code saves.
-fn write_in(plain: &[u8], ahead: &[u8], code: Code, body: &mut [u8], scratch: &mut Scratch) -> Option<usize> {
+fn write_in(plain: &[u8], ahead: &[u8], code: Code, body: &mut [u8]) -> Option<usize> {
     let (capacity, count, (group_bytes, length_bytes)) =
         (body.len(), plain.len().div_ceil(GROUP), code.sizes());
     let (head, rest) = body.split_at_mut(HEAD);
     let (packed, rest) = rest.split_at_mut(count * group_bytes);
     let (half_lengths, mut rest) = rest.split_at_mut(count * length_bytes);
-    let (Scratch { codes, misfits }, mut spare) = (scratch, None);
-    if codes.len() < count {
-        (*codes, *misfits) = (vec![[Flags::NONE; 3]; count], vec![Flags::NONE; count]);
-    }
+    let (mut patches, mut spare, mut tail) = (MisfitList::new(count), [0; GROUP], bits::Tail::EMPTY);
     for (index, (group, packed)) in plain.chunks(GROUP).zip(packed.chunks_exact_mut(group_bytes)).enumerate()
     {
         draw_near(ahead, index * GROUP..(index + 1) * GROUP);
         draw_near(packed, BYTES_AHEAD..BYTES_AHEAD + group_bytes);
         let group = padded(group, &mut spare);
         match code {
-            Code::Fixed(width) => {
-                groups::pack(group, width, packed);
-                find_misfits(group, width, &mut misfits[index]);
+            Code::Fixed(width) => groups::pack(group, width, packed),
+            Code::Rice(width) => {
+                rice::pack(group, width, packed, &mut tail);
+                half_lengths[index] = (tail.bytes().len() / 2) as u8;
+                rest.split_off_mut(..tail.bytes().len())?.copy_from_slice(tail.bytes());
             }
-            Code::Rice(width) => rice::pack(group, width, packed, &mut codes[index], &mut misfits[index]),
         }
-    }
-    let mut tail = bits::Tail::EMPTY;
-    for (half_length, codes) in half_lengths.iter_mut().zip(codes) {
-        rice::gather_tail(codes, &mut tail);
-        *half_length = (tail.bytes().len() / 2) as u8;
-        rest.split_off_mut(..tail.bytes().len())?.copy_from_slice(tail.bytes());
+        patches.add(index, &misfits(group, code.width()));
     }
     let room = rest.len();
-    for_each_flagged(&misfits[..count], |place| {
+    patches.try_for_each(|place| {
         let [low, high] = (place as u16).to_le_bytes();
         rest.split_off_mut(..PATCH).map(|patch| patch.copy_from_slice(&[low, high, plain[place]]))
     })?;
@@ -201,9 +187,8 @@ fn write_in(plain: &[u8], ahead: &[u8], code: Code, body: &mut [u8], scratch: &m
     Some(capacity - rest.len())
 }
 
-fn padded<'a>(bytes: &'a [u8], spare: &'a mut Option<Group>) -> &'a Group {
+fn padded<'a>(bytes: &'a [u8], zeros: &'a mut Group) -> &'a Group {
     bytes.first_chunk().unwrap_or_else(|| {
-        let zeros = spare.insert([0; GROUP]);
         zeros[..bytes.len()].copy_from_slice(bytes);
         zeros
     })

@@ -5,14 +5,13 @@
 //! Every value has a first of those bits, so they make one more row. The second bits and then the third
 //! make the group's *tail*, whose length varies.
 
-use std::array::from_mut;
 use std::ops::RangeInclusive;
 
-use bytemuck::cast_ref;
+use bytemuck::{cast_mut, cast_ref};
 use multiversion::multiversion;
 
 use crate::bits::{self, Plane, Tail};
-use crate::groups::{Flags, Group, LANES, Row, get, packed_bytes, put, with_constant};
+use crate::groups::{Group, LANES, Row, get, packed_bytes, put, with_constant};
 
 pub const WIDTHS: RangeInclusive<u8> = 3..=8;
 
@@ -21,30 +20,24 @@ pub const fn fixed_bytes(width: u8) -> usize {
     packed_bytes(width - 1)
 }
 
-/// The first, second and third bits of each value's code.
-pub type Codes = [Flags; 3];
-
-/// Packs all but the tail, which [`gather_tail`] makes of `codes`. Bytes that do not fit lose their high bits.
+/// Bytes that do not fit lose their high bits.
 #[multiversion(targets("x86_64+avx512bw", "x86_64+avx2"))]
-pub fn pack(plain: &Group, width: u8, fixed: &mut [u8], codes: &mut Codes, misfits: &mut Flags) {
-    let [firsts, twos, ones] = codes;
+pub fn pack(plain: &Group, width: u8, fixed: &mut [u8], tail: &mut Tail) {
+    let mut planes = [Plane::default(); 3];
+    let [firsts, twos, ones] = cast_mut::<_, [[Row; 1]; 3]>(&mut planes);
     let (low, first_row) = fixed.split_last_chunk_mut().expect("room for a group");
     with_constant!(LOW = width - 2, [1 2 3 4 5 6], {
         let low: &mut [Row; LOW] = low.as_chunks_mut().0.first_chunk_mut().expect("room for a group");
         for lane in 0..LANES {
             let folded: [u8; 8] = std::array::from_fn(|row| fold(plain[row * LANES + lane]));
             put(low, lane, |row| folded[row]);
-            put(from_mut(&mut ones.0), lane, |row| folded[row] >> LOW);
-            put(from_mut(&mut twos.0), lane, |row| folded[row] >> (LOW + 1));
-            put(from_mut(&mut misfits.0), lane, |row| u8::from(folded[row] >> LOW > 3));
-            firsts.0[lane] = ones.0[lane] | twos.0[lane];
+            put(ones, lane, |row| folded[row] >> LOW);
+            put(twos, lane, |row| folded[row] >> (LOW + 1));
+            firsts[0][lane] = ones[0][lane] | twos[0][lane];
         }
     });
-    *first_row = firsts.0;
-}
-
-pub fn gather_tail([first, second, third]: &Codes, tail: &mut Tail) {
-    bits::gather(first.words(), second.words(), third.words(), tail);
+    *first_row = firsts[0];
+    bits::gather(&planes[0], &planes[1], &planes[2], tail);
 }
 
 /// `tail` may go on beyond this group's.
