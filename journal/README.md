@@ -63,7 +63,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [The event loop](event-loop.md): naps in place of wake-ups, fewer acknowledgements, and what a narrow block still costs a node.
 - [Link threads](link-threads.md): sockets, the cipher and checksums leave the thread of a large node's state machine, and the cipher for AVX2.
 - [What a narrow block costs outside the state machines](block-path-io.md): shared memory to the home, group commit, and a change to TLS that gained little.
-- [What a block's bytes cost](block-cost.md): TLS records without copies, writes to cold memory, and packets counted by kind.
+- [What a block costs](block-cost.md): TLS records without copies, writes to cold memory, and why bytes count for more than packets.
 - [A narrow source's packing](narrow-source-passes.md): sources across the edge of a strip, and cheaper Gaussian samples.
 - [Granted answers](granted-answers.md): links get the same order as cores, so a bad plan cannot hold up input.
 - [Gathering a late frame](gathering.md): with homes a takeover costs a crossing, so it has a wider margin and a budget.

@@ -1,12 +1,104 @@
-# What a block's bytes cost
+# What a block costs: copies, packets and waits for a core
 
-**The problem.** On 200 machines, `memmove` took a fifth of the time of a node's loop and of a source.
+**Copies are nearly gone, and the aims are still missed.** A narrow source costs 0.64 to 0.71 of what it did at c374c22e, where the aim was a half. A node's loop and writer cost 0.63 to 0.74, where the aim was 0.4.
+On the 200 machines the larger cost is their tunnel's, which follows bytes and not packets.
 
-## Records without copies
+Costs are core-seconds for a GB of input. "Xeon" is an Emerald Rapids that was full of other work. "Zen 3" is a virtual machine of 32 threads with AVX2 only, which ran nothing else of ours.
+Processes ran in the network namespaces of [the lab](../bench/lab), with faster links, encrypted, with sources of three antennas and one beam. A packet counter was added to its wire.
 
-rustls copies each record twice in each direction. It now only shakes hands and derives keys, and hands those over through its interface for kernels.
-The bytes on the wire are the same, and a test talks to rustls itself.
+## The problem
 
-## Cold memory
+At 20 GB/s, one of 200 machines spent 0.17 cores in the node's loop, 0.17 in the source and 0.7 in its tunnel and kernel. `memmove` was a fifth of the first two, and we took the last to follow packets.
 
-A home copies a block out of shared memory with non-temporal stores, and sums it on the way.
+## Each change by itself
+
+| change | measured on the Xeon | before | after |
+|---|---|---|---|
+| records without copies | three nodes' loops, with 96 sources and no homes | 1.60, 2.34 | 1.39, 1.95 |
+| | one source at 200 MB/s | 1.52, 1.48 | 1.42, 1.34 |
+| fetching four lines of each page that the next record will fill | decrypting into cold memory and summing, in a bare loop | 0.144 | 0.119 |
+| copying out of the arena past the caches | that copy and its sum, in a bare loop with a writer on another core | 0.169 | 0.088 |
+| a lull stands in for an answer | bare acknowledgements from the nodes for each block, with no homes, in one run | 11.4 | 7.3 |
+
+In the second pair of the first row, both builds were short of processor time and behind.
+
+**Records.** rustls copies each record twice in each direction, even through its unbuffered interface. It now shakes hands, derives every key, and hands those over through its interface for kernels.
+[Our part](../crates/net/src/tls/cipher.rs) is the nonce, the header and the count of records for each key. aws-lc then encrypts from the body into the socket's buffer, and decrypts from there into the block.
+The bytes on the wire are TLS 1.3 as before, and a test talks to rustls itself, across key updates. We had [twice](source-cost.md) [declined](event-loop.md) this, as cryptography of our own.
+`ring` works only in place, so a processor without AVX-512 keeps one copy each way.
+
+**The arena.** The node must sum the very bytes that it keeps. So each vector is loaded once, and stored both past the caches and into a small piece that is summed.
+Copying to that piece first and streaming from it took 0.122. For decrypting, such a piece lost to the direct way, at 0.132.
+
+**Acknowledgements.** Linux stops delaying them once a message has had no answer for 40 ms, and then acknowledges every packet of the next block. We told it otherwise only with our next answer.
+But a head that travels alone, or `Acknowledged`, gets none. So 100 ms of silence now does the same.
+
+## Together
+
+These took turns on the Zen 3, and every output was checked. The first table has only the changes above. Its host was short of cores.
+
+| | 185a0c16 | a9f9554b |
+|---|---|---|
+| one source at 200 MB/s, to 64 nodes | 2.52, 2.13, 2.08 | 2.04, 2.00, 1.97 |
+| the loops of four nodes that are the homes of 171 sources | 2.22, 2.05, 1.89 | 1.83, 1.85, 1.81 |
+| their packets for each block | 11.5, 13.2, 12.6 | 10.8, 10.6, 10.3 |
+
+| | c374c22e | d6964963 | aim |
+|---|---|---|---|
+| one source at 234 MB/s, to 16 nodes, with the making of samples | 2.32, 2.32, 2.37 | 1.62, 1.65, 1.53 | half |
+| its packets for each block | 16.1, 15.9, 15.8 | 10.7, 10.4, 11.1 | |
+| loops and writers of two nodes on disk, with 171 sources and no homes | 2.58, 2.69, 2.79 | 1.90, 1.88, 1.77 | 0.8, from 2.0 on Zen 5 |
+| two nodes of eight cores, in memory, GB/s | 1.26, 1.36, 1.26 | 2.94, 3.19, 3.31 | twice, and 4 |
+| one `feed` of 8 GiB, GB/s | 1.37, 1.40, 1.51 | 2.78, 2.91, 2.98 | 5 |
+| one Python source, GB/s | 1.51, 1.65, 1.65 | 2.75, 2.99, 2.95 | 5 |
+
+The last three rows are no better than [before](source-threads.md) [these changes](link-threads.md), on other hosts of that kind.
+
+## What stands in the way
+
+Shares of a profile at a9f9554b, on the Zen 3, in percent.
+
+| | a source | the loop of a worker that is also a home |
+|---|--:|--:|
+| the kernel: copies and fresh pages | 7 | 9 |
+| the rest of it, with wake-ups | 21 | 23 |
+| the cipher | 11 | 17 |
+| checksums | 12 | 10 |
+| packing, or checking what is packed | 14 | under 3 |
+| making samples | 9 | |
+| copies: the arena, and `ring`'s | 9 | 15 |
+| the state machine and its maps | 6 | 13 |
+| tasks, links and allocation | 6 | 10 |
+
+So half of either is passes over the bytes, and a fifth is the kernel's work for calls and wake-ups. **Without any state machine, runtime or allocator the aims would still be missed.**
+A profile of the state machines in the model of 200 nodes showed no scan. On the real machines no function of the source or the loop took over 0.05 cores.
+
+The filter bank was not touched. It is a fifth of computing on the Xeon, where it already runs [near the limit of its operations](beams-by-residues.md#what-is-left). Nor does a node use [several drives](link-threads.md#not-built).
+
+## On 200 machines
+
+These are from six Zen 4 machines during one run at 26 GB/s: `perf`, and the counters of our own sockets.
+
+- **A block takes 12 packets:** 6.5 with samples, 1.5 with answers, and 4 bare acknowledgements. A weak machine's takes 15. Between 0.3 and 2.4% of a source's bytes were sent again, mostly as needless probes.
+- **Packets hardly matter.** The tunnel and the kernel took 1.06 cores for 138 MB/s on the wire. Under the probe, which has 8.5 packets for a block, they took 1.08 for 140.
+- **A late source adds a tenth to every link.** While sources were on time, 0.98 to 1.03 bytes crossed for each byte of input. While one was 3 s late it was 1.09 to 1.15, and 0.93 would do.
+  Nodes fetched single blocks from most of the homes, so spares were gathering frames. By those bytes it was one frame in twenty, and a spare finished one in 200. We did not find why they began.
+- **The loop and the source wait for a core two thirds as long as they run.** A task takes all four cores, at a niceness of 5.
+
+## Tried or worked out, and not kept
+
+| option | outcome |
+|---|---|
+| A spare gathers only once the frame is stored. | In the model of 72 machines with pauses and a source that is 4 s late, fetched bytes fell from 0.023 to 0.016 of the input. But with sources on time, p99 rose from 1.3 to 2.1 s. One seed. |
+| A spare gathers an unstored frame only if the worker ignores its ping for 100 ms. | 0.024, and 1.5 s. The model does not show the real machines' tenth. |
+| Workers in `SCHED_IDLE`. | In a probe on four cores, five threads passed work along beside four that spun. They waited for 0.7 cores at a niceness of 5, and for 0.01 so. The p99 of a round fell from 15 to 2.9 ms, and the spinners lost 5%. But any busy process beside a node would starve it, also while it holds a lock. |
+| Workers with slices of 6 to 100 ms. | No gain in that probe. |
+| Reading a block only once all of it has come, with no low-water mark. | A script's acknowledgements fell from 2.9 to 1.6 a block on a slow link, and from 1.7 to 1.5 on a fast one. With a small MTU it would stall the sender. |
+| Finding misfits in the loop that packs (the commit "Find misfits while packing a Rice group, and gather its tails afterwards"). | 0.19 to 0.24, against 0.18 to 0.21, in one pair of runs. The stall that we blamed on misfits moved to the prefetches. |
+| Lending pages to the socket with `splice`. | Not built. Clearing the socket's fresh pages is a tenth of a source on the Xeon. But between containers the receiver may read a page after acknowledging it, so each would be held, and go cold, until the receipt. |
+| Keeping a member's block in the arena until it is synced. | Not built. It saves the home about 0.04 now, and every later use of the block would need the disk. |
+
+## Wrong guesses
+
+- That packets were most of the tunnel's cost. Bytes are, so heads and needless gathering count for more than acknowledgements do.
+- That a batch of the store would be scattered over many writes. It takes about two, and two for the journal.
