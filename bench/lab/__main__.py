@@ -41,6 +41,8 @@ class Case:
     """So many nodes run for a tenth of the time, from the end of the warm-up."""
     weak_machines: int = 0
     """On so many, the node and the source share `WEAK_CORES`, from the middle of the warm-up."""
+    late_source: float = 0
+    """One source stops for so many seconds, in the middle of the warm-up."""
     pauses: tuple[tuple[float, tuple[int, ...]], ...] = ()
     """When which nodes stop for 3 s."""
 
@@ -51,6 +53,7 @@ CASES = {
     "slow-links": Case(160, warm_up=10, slow_links=3),
     "slowed-node": Case(170, slowed_nodes=1),
     "weak-machines": Case(140, warm_up=10, weak_machines=2),
+    "late-source": Case(140, late_source=3),
     "one-paused": Case(100, pauses=((8, (3,)), (13, (7,)))),
     "two-paused": Case(100, pauses=((8, (3, 4)), (13, (7, 8)))),
     "overload": Case(280),
@@ -132,6 +135,10 @@ class Trial:
         sleep_until(zero + self.case.warm_up / 2)
         for quota in self.quotas:
             quota.limit(WEAK_CORES)
+        if self.case.late_source:
+            clients[-1].send_signal(signal.SIGSTOP)
+            time.sleep(self.case.late_source)
+            clients[-1].send_signal(signal.SIGCONT)
         sleep_until(zero + self.case.warm_up)
         before = self.network.carried()
         for at, paused in self.case.pauses:

@@ -21,9 +21,9 @@ pub(crate) fn weight(node: &str, reading: impl Debug, weight: impl Debug) {
     tracing::trace!(target: "weights", node, "{reading:.3?} {weight:.3?}");
 }
 
-/// How late each source is, and the nodes that are spared for that. These lines need `weights=trace` too.
-pub(crate) fn sparing(lateness: impl Debug, spared: &[NodeId]) {
-    tracing::trace!(target: "weights", "late by {lateness:.0?}, so spared {spared:?}");
+/// By how much the sources beside nodes trail, and the nodes that are spared for that. These lines need `weights=trace` too.
+pub(crate) fn sparing(trails: impl Debug, spared: &[NodeId]) {
+    tracing::trace!(target: "weights", "{trails:.0?}, so spared {spared:?}");
 }
 
 /// A block has taken a step on this node: offered, granted, received, synced or replicated.

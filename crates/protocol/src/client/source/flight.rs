@@ -1,4 +1,4 @@
-//! How many blocks a source may have in flight: about what it gets acknowledged in a little more than a round trip.
+//! How many blocks a source may have in flight: about what it gets acknowledged in half a second.
 //!
 //! A source that is behind would otherwise put its whole backlog into its sockets. The oldest block would then share the
 //! link with all the others, and pings and deals would wait behind them. So the backlog waits here, and leaves in order.
@@ -11,11 +11,12 @@ use std::time::Duration;
 use crate::Time;
 use crate::machine::ms;
 
-/// The queue that a source may build, beyond twice the time that a block takes with none.
-const QUEUE: Duration = ms(100);
+/// The queue that a source may build, beyond twice the time that a block takes with none. With less, a source whose
+/// receipts come unevenly leaves its link idle, and is slow to catch up.
+const QUEUE: Duration = ms(500);
 /// So many blocks may always be in flight, and so many bytes. A stream that was at rest starts with these.
 const MIN_BLOCKS: usize = 8;
-const MIN_BYTES: usize = 4 << 20;
+const MIN_BYTES: usize = 16 << 20;
 /// The least time of a block is taken over the last one or two spans of this length.
 const SPAN: Duration = ms(2000);
 
@@ -32,7 +33,7 @@ pub(super) struct Flight {
 impl Flight {
     /// Whether a block of this length may set out.
     pub fn has_room(&self, len: usize) -> bool {
-        self.flying.len() < self.landed.len() + MIN_BLOCKS.max(MIN_BYTES / len.max(1))
+        self.flying.len() < self.landed.len().max(MIN_BLOCKS).max(MIN_BYTES / len.max(1))
     }
 
     pub fn set_out(&mut self, now: Time, frame: u64) {
@@ -89,7 +90,7 @@ mod tests {
     fn a_backlog_fills_a_link_of_any_rate_and_builds_little_queue() {
         for (each, stuck) in [(1, u64::MAX), (10, u64::MAX), (10, 0)] {
             let (landed, longest) = drain(ms(each), stuck);
-            assert!(landed * each > 2400 && longest < ms(400), "{landed} blocks took up to {longest:?}");
+            assert!(landed * each > 2400 && longest < ms(800), "{landed} blocks took up to {longest:?}");
         }
     }
 }

@@ -7,8 +7,6 @@ use retune_compiler::{Crew, NodeId};
 use super::Ingest;
 use super::dealer::{Dealer, Table};
 use crate::controller::observed::Observed;
-use crate::model::frames::frame_of;
-use crate::model::resolved_view::ResolvedRun;
 use crate::model::view::{Dealing, RunId};
 use crate::wire::report::Load;
 use crate::{Time, ViewVersion};
@@ -58,8 +56,7 @@ impl Ingest {
             shares: &placement.shares,
             circuit: placement.circuit,
             homes: &quotas.map(|(node, quota)| (node, quota.taken(1.0))).collect(),
-            trailing: &trailing_homes(seen, run),
-            sources: &sources,
+            trails: &dealer.trails(&sources),
             homeless: draft.homeless_part(dealer.next_frame()),
             first_frame: marks.first_frame,
             ingested: marks.ingested.0.div_ceil(frame),
@@ -74,22 +71,4 @@ impl Ingest {
         };
         dealer.round(seen.now, &table)
     }
-}
-
-/// By how many frames the slowest source beside each node trails the median source of its input.
-fn trailing_homes(seen: Observed, run: &ResolvedRun) -> BTreeMap<NodeId, u64> {
-    let (view, mut trailing) = (seen.view(), BTreeMap::new());
-    for input in 0..run.graph.inputs.len() {
-        let open = view.sources.iter().enumerate().filter(|(_, it)| it.input == input && it.end.is_none());
-        let mut sources = Vec::from_iter(open.map(|(source, _)| (seen.acknowledged(run, source), source)));
-        let middle @ 1.. = sources.len() / 2 else { continue };
-        let (slower, &mut (median, _), _) = sources.select_nth_unstable(middle);
-        for &(tokens, source) in slower.iter() {
-            for &node in seen.log.draft.homes.beside(view, u64::MAX, source) {
-                let frames = frame_of(&run.graph, input, median) - frame_of(&run.graph, input, tokens);
-                trailing.entry(node).and_modify(|most| *most = frames.max(*most)).or_insert(frames);
-            }
-        }
-    }
-    trailing
 }

@@ -91,8 +91,12 @@ impl Gauge {
         last.max(self.wait(frontier).unwrap_or_default())
     }
 
+    pub fn is_receiving(&self, frontier: &Frontier) -> bool {
+        self.wait(frontier).is_some()
+    }
+
     pub fn has_news(&self, now: Time, frontier: &Frontier) -> bool {
-        self.wait(frontier).is_some() || now < self.timed + RATE_WINDOW
+        self.is_receiving(frontier) || now < self.timed + RATE_WINDOW
     }
 
     pub fn expect(&mut self, frames: Range<u64>) {

@@ -10,6 +10,7 @@
 mod frontier;
 mod gauge;
 mod holders;
+mod lateness;
 mod sparing;
 mod weights;
 
@@ -21,11 +22,13 @@ use retune_compiler::{Circuit, NodeId, seat};
 use self::frontier::{Frontier, RATE_WINDOW};
 use self::gauge::Gauge;
 use self::holders::Claimant;
-use self::sparing::{Sources, Sparing};
+use self::lateness::{Lateness, Trail};
+use self::sparing::{SLOW_CORES, Sparing};
 use self::weights::{Pace, Reading, Weight, weigh};
 use crate::agent::DEALER_TIMEOUT;
 use crate::estimate::{Average, SLACK};
 use crate::machine::ms;
+use crate::model::block::SourceId;
 use crate::model::deals::{DealBatch, DealCursor, DealLog};
 use crate::model::view::{Roster, RunId};
 use crate::rng::mix;
@@ -59,9 +62,8 @@ pub(in crate::controller) struct Table<'a> {
     pub homes: &'a BTreeMap<NodeId, f64>,
     /// The part of each frame that goes to no home, and so to its second runner.
     pub homeless: f64,
-    /// By how many frames a source beside each node trails the other sources.
-    pub trailing: &'a BTreeMap<NodeId, u64>,
-    pub sources: &'a [Sources<'a>],
+    /// See [`Dealer::trails`].
+    pub trails: &'a BTreeMap<NodeId, Trail>,
     /// Frames: the first that is kept, the first that is not acknowledged, the first that no consumer has asked
     /// for, and the first that sources may not send.
     pub first_frame: u64,
@@ -92,8 +94,7 @@ pub(in crate::controller) struct Dealer {
     awoke: Time,
     is_listening: bool,
     last_round: Time,
-    /// The frames by which a source may trail the others only because its report is older.
-    max_trail: u64,
+    lateness: Lateness,
     sparing: Sparing,
     /// The frames that each node holds as either of their first two runners, and those that it holds as the first.
     held: Tally,
@@ -161,7 +162,7 @@ impl Dealer {
             awoke: now,
             is_listening: true,
             last_round: now,
-            max_trail: u64::MAX,
+            lateness: Lateness::default(),
             sparing: Sparing::default(),
             held: Tally::new(2, &log),
             held_as_worker: Tally::new(1, &log),
@@ -238,7 +239,14 @@ impl Dealer {
 
     pub fn hear_source(&mut self, now: Time, report: &SourceReport) {
         let lateness = report.stored_frames.map(|frame| self.age(now, frame));
-        self.sparing.hear(report.source, lateness.unwrap_or_default());
+        self.lateness.record(report.source, lateness.unwrap_or_default());
+    }
+
+    /// The nodes beside sources that are later than most. Takes the open sources of each input, with the nodes beside them.
+    pub fn trails(&self, inputs: &[Vec<(SourceId, &[NodeId])>]) -> BTreeMap<NodeId, Trail> {
+        let mut trails = BTreeMap::new();
+        inputs.iter().for_each(|sources| self.lateness.add_trails(sources, &mut trails));
+        trails
     }
 
     pub fn is_due(&self, now: Time, nodes: usize) -> bool {
@@ -279,10 +287,6 @@ impl Dealer {
         let (before, nodes) = (self.log.cursor(), table.shares.len().max(1) as u64);
         let lead = LEAD + 2 * deal_interval(table.roster.0.len()) + self.lag();
         let frames_in = |time: Duration| (rate * time.as_secs_f64()).ceil() as u64;
-        self.max_trail = frames_in(heartbeat_interval(table.roster.0.len()) + LEAD).max(1);
-        if table.deals_by_queue {
-            self.log.spare(self.sparing.review(now, table.sources, table.shares.len()));
-        }
         // A stream at rest may start again at any rate, so every node then gets a frame in advance.
         let is_idle = self.frontier.moved().is_none_or(|moved| now > moved + IDLE_TIMEOUT);
         let ahead = frames_in(lead).max(if is_idle { nodes } else { 1 }) + table.span;
@@ -359,10 +363,19 @@ impl Dealer {
     fn weigh(&mut self, now: Time, table: &Table, rate: f64, lead: Duration) {
         table.roster.serving().for_each(|node| _ = seat_of(&mut self.nodes, node, now));
         let is_weighed = |node: NodeId| table.share(node).is_some() && table.roster.serves(node);
-        let timed = Vec::from_iter(self.nodes.values().filter_map(|it| it.gauge.load()?.processor.per_frame));
+        let mut timed =
+            Vec::from_iter(self.nodes.values().filter_map(|it| it.gauge.load()?.processor.per_frame));
+        timed.sort_unstable();
         let usual = timed.iter().sum::<Duration>() / timed.len().max(1) as u32;
         let weighed = self.nodes.keys().copied().filter(|&node| is_weighed(node));
-        let readings = Vec::from_iter(weighed.map(|node| self.reading(now, node, table, rate, usual)));
+        let readings = Vec::from_iter(weighed.map(|node| self.reading(now, node, table, usual)));
+        let slow = timed.get(timed.len().saturating_sub(1) / 2).unwrap_or(&usual).mul_f64(SLOW_CORES);
+        let is_weak = |Seat { gauge, .. }: &Seat| {
+            gauge.load().and_then(|it| it.processor.per_frame) > Some(slow)
+                && !gauge.is_receiving(&self.frontier)
+        };
+        let is_weak = |node| self.nodes.get(&node).is_some_and(is_weak);
+        self.log.spare(self.sparing.review(now, table.trails, is_weak, table.shares.len()));
         let elapsed = now - self.weighed.0;
         let fading = 1.0 + elapsed.div_duration_f64(SHARE_MEMORY);
         self.nodes.values_mut().for_each(|seat| seat.recent_frames /= fading);
@@ -372,16 +385,15 @@ impl Dealer {
     }
 
     /// A node that has yet to time a frame is taken to need the `usual` time for one.
-    fn reading(&self, now: Time, node: NodeId, table: &Table, rate: f64, usual: Duration) -> Reading {
+    fn reading(&self, now: Time, node: NodeId, table: &Table, usual: Duration) -> Reading {
         let gauge = &self.nodes[&node].gauge;
         let processor = gauge.load().map(|load| load.processor).unwrap_or_default();
         let per_frame = processor.per_frame.unwrap_or(usual).as_secs_f64();
-        let trail = table.trailing.get(&node).map_or(0, |frames| frames.saturating_sub(self.max_trail));
         let is_failing = gauge.load().is_some_and(|load| load.is_disk_failing);
         let reading = Reading {
             transit: gauge.transit(now, &self.frontier).as_secs_f64(),
             is_news: gauge.has_news(now, &self.frontier),
-            trail: trail as f64 / rate.max(1.0),
+            trail: table.trail(node).as_secs_f64(),
             queued: processor.queued.as_secs_f64() + self.unasked.of(node) as f64 * per_frame,
             per_frame,
             probed_speed: gauge.load().and_then(|load| load.probed_speed),
@@ -400,7 +412,7 @@ impl Dealer {
 
     /// Whether a source beside the node trails, or would if it were not spared.
     fn is_relieved(&self, node: NodeId, table: &Table) -> bool {
-        self.log.is_spared(node) || table.trailing.get(&node).is_some_and(|&frames| frames > self.max_trail)
+        self.log.is_spared(node) || table.trail(node) > SLACK
     }
 
     /// How many times its quota a node may hold. Otherwise the homes of trailing sources would be left with all the room
@@ -448,6 +460,11 @@ impl Dealer {
 }
 
 impl Table<'_> {
+    /// By how much a source beside the node trails the others, beyond what is only noise.
+    fn trail(&self, node: NodeId) -> Duration {
+        self.trails.get(&node).map_or(Duration::ZERO, |trail| trail.excess.saturating_sub(trail.usual / 2))
+    }
+
     /// The size of a node's disk, if it should get new input.
     fn share(&self, node: NodeId) -> Option<u32> {
         self.shares.binary_search_by_key(&node, |&(node, _)| node).ok().map(|at| self.shares[at].1)

@@ -15,7 +15,7 @@ struct Cluster {
     nodes: Vec<(Duration, Time)>,
     silent: Option<NodeId>,
     probing: Option<NodeId>,
-    trailing: BTreeMap<NodeId, u64>,
+    trailing: BTreeMap<NodeId, Trail>,
     /// The time for a frame of the links that take any.
     links: BTreeMap<NodeId, Duration>,
     /// For each node: the frames after those that it was sent, and when it has them.
@@ -103,8 +103,7 @@ impl Cluster {
             shares: &Vec::from_iter(self.roster.serving().map(|node| (node, 1))),
             homes: &BTreeMap::new(),
             homeless: self.homeless,
-            trailing: &self.trailing,
-            sources: &[],
+            trails: &self.trailing,
             circuit: None,
             first_frame: 0,
             ingested: self.ingested,
@@ -121,8 +120,8 @@ impl Cluster {
 fn the_home_of_a_source_that_trails_gets_no_frames_until_that_has_caught_up() {
     let mut cluster = Cluster::new(&[40; 6]);
     cluster.run(100);
-    // Ten frames are only the age of a report.
-    cluster.trailing = [(NodeId(0), 20), (NodeId(1), 10)].into();
+    let trail = |excess| Trail { excess: ms(excess), usual: ms(100) };
+    cluster.trailing = [(NodeId(0), trail(190)), (NodeId(1), trail(50))].into();
     cluster.run(20);
     let counts = cluster.run(2000);
     assert!(counts[0] == 0 && counts[1] > 300, "{counts:?}");
@@ -324,7 +323,7 @@ fn the_home_of_a_source_that_trails_is_spared_even_when_the_others_have_run_to_t
     // The others would all store a frame later than it would.
     let links = (1..12).map(|node| (NodeId(node), ms(100 + 10 * u64::from(node)))).collect();
     let mut cluster = Cluster { limit: 1200, links, ..Cluster::new(&[40; 12]) };
-    cluster.trailing = [(NodeId(0), 1000)].into();
+    cluster.trailing = [(NodeId(0), Trail { excess: ms(20_000), usual: ms(100) })].into();
     assert_eq!(cluster.run(1200)[0], 0);
     let held = Vec::from_iter(cluster.roster.serving().map(|node| cluster.dealer.held.of(node)));
     assert!(held.iter().all(|&frames| frames <= 240), "{held:?}");
