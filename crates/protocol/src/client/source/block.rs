@@ -87,11 +87,6 @@ fn is_timed(agent: &Agent, frame: u64) -> bool {
     frame < FIRST_TIMINGS * agent.view().roster.0.len() as u64 || mix(frame).is_multiple_of(FRAMES_PER_TIMING)
 }
 
-/// How long a block of this length may well take on a slow link.
-pub(super) fn longest_crossing(len: usize) -> Duration {
-    Duration::from_secs_f64(len as f64 / MIN_RATE)
-}
-
 impl Head {
     /// Nothing is queued for a node that is silent. It fetches the look-ahead if it still has a use for it.
     pub fn send(self, agent: &mut Agent, secret: Secret) {
@@ -124,7 +119,8 @@ impl Copy {
 
     /// Whether its node says that a long message is arriving, and a block of `len` bytes may well take this long.
     pub fn is_crossing(&self, agent: &Agent, len: usize) -> bool {
-        agent.now < self.asked + longest_crossing(len) && agent.peers.is_transferring(agent.now, self.node)
+        agent.now < self.asked + Duration::from_secs_f64(len as f64 / MIN_RATE)
+            && agent.peers.is_transferring(agent.now, self.node)
     }
 }
 

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use retune_compiler::NodeId;
 
 use super::ballots::Ballots;
-use super::block::{Block, Copy, Head, State, longest_crossing};
+use super::block::{Block, Copy, Head, State};
 use super::choice::{Chooser, Vacancy, is_gone};
 use super::flight::Flight;
 use super::lanes::{Lanes, Verdict};
@@ -420,7 +420,7 @@ impl Copies {
         let block = self.blocks.get_mut(&frame).expect("only blocks that wait are reviewed");
         for index in 0..block.copies.len() {
             let copy @ Copy { node, asked, .. } = block.copies[index];
-            let verdict = self.lanes.judge(agent, node, asked, longest_crossing(block.label.len));
+            let verdict = self.lanes.judge(agent, node, asked);
             // A ping would queue behind the same blocks.
             if !copy.is_under_way() || (verdict == Verdict::Queued && !copy.is_local) {
                 continue;
@@ -445,10 +445,9 @@ impl Copies {
     fn add_copies(&mut self, agent: &mut Agent, frame: u64) {
         let block = self.blocks.get_mut(&frame).expect("only blocks that wait are reviewed");
         let possible = block.nodes(|it| it.is_stored() || !is_gone(agent, it.node));
-        // A ping waits behind a block that is crossing.
-        let is_silent = |it: &Copy| agent.peers.is_silent(it.node) && !it.is_crossing(agent, block.label.len);
-        let expected =
-            block.nodes(|it| it.is_stored() || !(it.is_late || is_silent(it) || is_gone(agent, it.node)));
+        let expected = block.nodes(|it| {
+            it.is_stored() || !(it.is_late || agent.peers.is_silent(it.node) || is_gone(agent, it.node))
+        });
         let (view, is_late) = (agent.view(), block.copies.iter().any(|copy| copy.is_late));
         let under_way = view.count_copies(&possible);
         // Repair moves a copy from beyond the candidates, so a short silence is not worth one.

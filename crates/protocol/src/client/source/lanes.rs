@@ -69,7 +69,7 @@ struct Lane {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Verdict {
-    /// Nothing later has got through yet, but the link moves, or it is too soon to tell.
+    /// Nothing later has got through yet, but the link moves.
     Queued,
     OnTime,
     /// Later blocks have been stored well before it.
@@ -100,9 +100,7 @@ impl Lanes {
     pub fn ask(&mut self, now: Time, node: NodeId, frame: u64, len: usize, window: usize) -> bool {
         let lane = self.lanes.entry(node).or_default();
         lane.unanswered.insert((frame, len), now);
-        // Until another machine has stored a block, the nodes may not have heard of this incarnation.
-        (lane.stored.is_some() || (self.answered.is_some() && !lane.has_refused))
-            && lane.unanswered.len() <= window
+        lane.stored.is_some() && lane.unanswered.len() <= window
     }
 
     pub fn is_behind(&self, now: Time, node: NodeId) -> bool {
@@ -165,14 +163,14 @@ impl Lanes {
         Duration::from_secs_f64(self.answer_time.get().unwrap_or(0.0))
     }
 
-    /// Judges a copy that `node` was `asked` for then, and that may take `crossing` on a slow link.
-    pub fn judge(&self, agent: &Agent, node: NodeId, asked: Time, crossing: Duration) -> Verdict {
+    /// Judges a copy that `node` was `asked` for then.
+    pub fn judge(&self, agent: &Agent, node: NodeId, asked: Time) -> Verdict {
         let (now, timeout) = (agent.now, self.lateness.timeout());
         let is_moving = || {
             self.answered.is_some_and(|it| now < it + STUCK_TIMEOUT) || agent.peers.is_any_transferring(now)
         };
         let stored = self.lanes.get(&node).and_then(|lane| lane.stored).unwrap_or_default();
-        if self.passed < asked && (now < asked + crossing.min(STUCK_TIMEOUT) || is_moving()) {
+        if self.passed < asked && is_moving() {
             Verdict::Queued
         } else if now >= asked.max(stored) + STUCK_TIMEOUT + timeout.max(2 * self.usual()) {
             Verdict::Stalled
@@ -210,8 +208,6 @@ mod tests {
         assert_eq!([299, 300].map(|now| lanes.is_behind(ms(now), NODE)), [false, true]);
         lanes.answered(ms(3), NODE, 2, 10, false);
         assert!(!lanes.ask(ms(3), NODE, 6, 10, 100));
-        lanes.note_crossing(ms(4), ms(0));
-        assert_eq!([NODE, NodeId(1)].map(|node| lanes.ask(ms(4), node, 7, 10, 100)), [false, true]);
     }
 
     /// The verdicts on a block of time 1,000, while others that are sent every 10 ms take `answer` ms.
@@ -223,7 +219,7 @@ mod tests {
                 lanes.note_crossing(ms(now), ms(now - answer));
             }
             agent.now = ms(until);
-            lanes.judge(&agent, NODE, ms(1000), Duration::ZERO)
+            lanes.judge(&agent, NODE, ms(1000))
         })
     }
 
