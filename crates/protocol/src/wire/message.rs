@@ -308,9 +308,11 @@ pub enum Message {
     },
 
     /// Repair has a copy for the node, and sends it with `Put` once it is granted. A calm one holds up no output.
+    /// A move is a calm copy of a block that has two already.
     OfferCopy {
         item: Item,
         is_calm: bool,
+        is_move: bool,
     },
     /// That copy will not come.
     WithdrawCopy {

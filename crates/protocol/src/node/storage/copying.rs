@@ -2,7 +2,8 @@
 //!
 //! The blocks of a dead worker's frame lie on all the homes, which all turn to the same replacement. So a copy waits
 //! for its receiver's grant as a source's block does, and both ends pace the *calm* ones, which hold up no output.
-//! A *move* is a calm copy of a block that has two already, as in a drain. Moves come last, and keep no queue on a link.
+//! A *move* is a calm copy of a block that has two already, as in a drain. Moves come last, keep no queue on a link,
+//! and take a part of it at most.
 //! Only a [relay](super::relays) goes unasked, as the source's own copy would have.
 
 use std::collections::BTreeMap;
@@ -29,6 +30,8 @@ const WINDOW_COPIES: usize = 256;
 const LOOKAHEAD: usize = 64;
 /// Only so many moves are under way as are answered in this time, which includes two round trips and a sync.
 const MOVE_TIME: Duration = SLACK;
+/// All moves to a node together take this part of its link. Their senders cannot know of each other.
+const MOVES_SHARE: f64 = 1.0 / 3.0;
 /// The rate at which a node sends calm copies, and at which it takes them from all others together.
 const BYTES_PER_SECOND: f64 = 150e6;
 const BURST: Duration = ms(100);
@@ -170,7 +173,7 @@ impl CopySender {
             let step = if is_unasked { Step::Granted } else { Step::Offered };
             self.transfers.insert(key, Transfer { label, to, need, step, deadline });
             if !is_unasked {
-                agent.send(Link::Node(to), Message::OfferCopy { item, is_calm });
+                agent.send(Link::Node(to), Message::OfferCopy { item, is_calm, is_move: need == Need::Move });
                 agent.watch(to);
             }
         }
@@ -209,13 +212,18 @@ impl CopySender {
 /// Offers of calm copies that wait for their turn to join the grant queue. That queue serves the oldest frame first,
 /// so the repair of a backlog would otherwise shut out all new input.
 pub(super) struct CalmOffers {
-    waiting: BTreeMap<(Key, Link), Label>,
+    /// First by whether each is a move.
+    waiting: BTreeMap<(bool, Key, Link), Label>,
     bandwidth: TokenBucket,
+    /// Counts the microseconds of the link that moves take.
+    moves: TokenBucket,
 }
 
 impl Default for CalmOffers {
     fn default() -> CalmOffers {
-        CalmOffers { waiting: BTreeMap::new(), bandwidth: TokenBucket::new(BYTES_PER_SECOND, BURST) }
+        let [bandwidth, moves] =
+            [BYTES_PER_SECOND, 1e6 * MOVES_SHARE].map(|rate| TokenBucket::new(rate, BURST));
+        CalmOffers { waiting: BTreeMap::new(), bandwidth, moves }
     }
 }
 
@@ -224,25 +232,32 @@ impl CalmOffers {
         self.waiting.is_empty()
     }
 
-    pub fn add(&mut self, from: Link, label: Label) {
-        self.waiting.insert((label.key, from), label);
+    pub fn add(&mut self, from: Link, label: Label, is_move: bool) {
+        self.withdraw(from, label.key);
+        self.waiting.insert((is_move, label.key, from), label);
         if self.waiting.len() > MAX_CALM_OFFERS {
             self.waiting.pop_last();
         }
     }
 
     pub fn withdraw(&mut self, from: Link, key: Key) {
-        self.waiting.remove(&(key, from));
+        for is_move in [false, true] {
+            self.waiting.remove(&(is_move, key, from));
+        }
     }
 
     pub fn lost(&mut self, link: Link) {
-        self.waiting.retain(|&(_, from), _| from != link);
+        self.waiting.retain(|&(.., from), _| from != link);
     }
 
-    /// The oldest offer, if the rate allows another.
-    pub fn take(&mut self, now: Time) -> Option<(Link, Label)> {
-        let oldest = self.waiting.first_entry().filter(|_| self.bandwidth.has_credit(now))?;
-        let ((_, from), label) = oldest.remove_entry();
+    /// The next offer, if the rates allow another. `link_rate` is in bytes a second, once it has been measured.
+    pub fn take(&mut self, now: Time, link_rate: Option<f64>) -> Option<(Link, Label)> {
+        let next = self.waiting.first_entry().filter(|_| self.bandwidth.has_credit(now));
+        let ((is_move, _, from), label) =
+            next.filter(|it| !it.key().0 || self.moves.has_credit(now))?.remove_entry();
+        if let Some(rate) = link_rate.filter(|_| is_move) {
+            self.moves.spend(now, (1e6 * label.len as f64 / rate) as usize);
+        }
         self.bandwidth.spend(now, label.len);
         Some((from, label))
     }
@@ -297,9 +312,19 @@ mod tests {
     fn a_crowd_of_homes_sends_calm_copies_no_faster_than_one_would() {
         let mut offers = CalmOffers::default();
         for home in 0..1000 {
-            offers.add(Link::Caller(home as u64), Label { len: 1_000_000, ..label(0, home, &[]) });
+            offers.add(Link::Caller(home as u64), Label { len: 1_000_000, ..label(0, home, &[]) }, false);
         }
-        let taken = (0..100).map(|tick| std::iter::from_fn(|| offers.take(ms(10 * tick))).count());
+        let taken = (0..100).map(|tick| std::iter::from_fn(|| offers.take(ms(10 * tick), None)).count());
         assert!((140..=170).contains(&taken.sum::<usize>()));
+    }
+
+    #[test]
+    fn moves_take_a_third_of_a_slow_link_and_hold_up_no_repair() {
+        let mut offers = CalmOffers::default();
+        for home in 0..20 {
+            offers.add(Link::Caller(home as u64), Label { len: 300_000, ..label(0, home, &[]) }, home < 15);
+        }
+        let mut taken = |now| std::iter::from_fn(|| offers.take(ms(now), Some(1e6))).count();
+        assert_eq!([0, 700, 1000, 1600, 1900].map(&mut taken), [6, 0, 1, 0, 1]);
     }
 }

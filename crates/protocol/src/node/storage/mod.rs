@@ -297,8 +297,8 @@ impl Storage {
                 Head { label, secret, partner, is_intact: is_intact(label.body_crc), body },
             ),
             (Message::Acknowledged { label, receipts }, _) => self.acknowledged(cx, link, label, receipts),
-            (Message::OfferCopy { item, is_calm }, Link::Caller(_)) => {
-                self.copy_offered(cx, room, link, item, is_calm)
+            (Message::OfferCopy { item, is_calm, is_move }, Link::Caller(_)) => {
+                self.copy_offered(cx, room, link, item, is_calm, is_move)
             }
             (Message::WithdrawCopy { label }, _) => {
                 self.calm_offers.withdraw(link, label.key);

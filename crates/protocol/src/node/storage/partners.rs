@@ -47,9 +47,10 @@ impl Storage {
         from: Link,
         item: Item,
         is_calm: bool,
+        is_move: bool,
     ) {
         match self.admit(cx, room, item, 0, true) {
-            Ok(()) if is_calm => self.calm_offers.add(from, item.label),
+            Ok(()) if is_calm => self.calm_offers.add(from, item.label, is_move),
             Ok(()) => self.queue_copy(cx, from, item.label),
             Err(why) => cx.agent.send(from, Message::Refused { label: item.label, why }),
         }
@@ -57,7 +58,7 @@ impl Storage {
     }
 
     pub(super) fn queue_calm_copies(&mut self, cx: &mut Context) {
-        while let Some((from, label)) = self.calm_offers.take(cx.agent.now) {
+        while let Some((from, label)) = self.calm_offers.take(cx.agent.now, cx.load.link().rate()) {
             self.queue_copy(cx, from, label);
         }
     }
