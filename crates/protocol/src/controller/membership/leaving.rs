@@ -162,7 +162,7 @@ fn has_work(seen: Observed, node: NodeId) -> bool {
             || teams.flat_map(|team| &team.shards).any(|shard| shard.nodes.contains(&node))
     };
     view.plans.basis.contains(&node)
-        || (view.plans.log.iter().rev().skip(1).any(counts_on_it) && seen.flow().is_moving())
+        || (view.plans.log.iter().rev().skip(1).any(counts_on_it) && seen.flow().is_live(seen.now))
         || seen.report(node).is_some_and(|report| report.usage.queue > 0)
 }
 

@@ -92,6 +92,8 @@ pub struct Probation {
     /// The nodes' count of the old plan's tasks beyond the cut, and when that first and last rose.
     helps: u64,
     helped: Option<(Time, Time)>,
+    /// How often output has moved since then. The first time may be that very help, and frames may be seconds apart.
+    moves_since_help: u64,
 }
 
 /// Follows the output, to tell when waiting for more of it is pointless.
@@ -155,18 +157,12 @@ impl Probation {
     /// Call once the plan of `epoch` has been committed, with the plans as they were `before`.
     pub fn new(seen: Observed, epoch: Epoch, motive: Motive, before: &Plans) -> Probation {
         let (marks, flow) = (&seen.view().marks, seen.flow());
-        // The rates are too coarse to show a small deficit, unless queues for the cores bear it out.
-        let are_queues_common =
-            2 * reports(seen).filter(|it| it.usage.queue > 0).count() > reports(seen).count();
-        let margin = if are_queues_common { 1.0 } else { MIN_SHARE_OF_LOAD.midpoint(1.0) };
-        let is_slipping = flow.delivery.rate() < margin * flow.ingress.rate();
-        let is_at_limit = is_slipping || marks.ingested.0 > marks.live.0 + marks.window / 2;
-        tracing::debug!(
-            delivery = flow.delivery.rate(),
-            ingress = flow.ingress.rate(),
-            is_at_limit,
-            "the old plan's pace"
-        );
+        let is_slipping = flow.delivery.rate() < MIN_SHARE_OF_LOAD.midpoint(1.0) * flow.ingress.rate();
+        // The rates are too coarse to show a small deficit, but it leaves no node idle.
+        let at_work = reports(seen).filter(|it| it.longest_task.is_some()).count();
+        let is_saturated = at_work as f64 >= MIN_SHARE_OF_LOAD * reports(seen).count() as f64;
+        let is_at_limit = is_slipping || is_saturated || marks.ingested.0 > marks.live.0 + marks.window / 2;
+        tracing::debug!(rate = flow.delivery.rate(), is_at_limit, "the old plan's pace");
         let is_lenient = is_at_limit || motive == Motive::Choice { is_forced: true };
         let share = if is_lenient { MIN_SHARE_OF_PRESENT } else { MIN_SHARE_OF_LOAD };
         Probation {
@@ -185,6 +181,7 @@ impl Probation {
             keeps_pace: false,
             helps: helps(seen),
             helped: None,
+            moves_since_help: 0,
         }
     }
 
@@ -210,6 +207,7 @@ impl Probation {
         let Some(plan) = plan.filter(|_| view.undoable() == Some(self.epoch)) else {
             return Some(Verdict::Keep);
         };
+        self.moves_since_help += u64::from(has_moved);
         if self.keeps_needing_help(seen) {
             return Some(Verdict::Undo(Flaw::NeedsHelp));
         }
@@ -225,7 +223,7 @@ impl Probation {
         // A reader may be blocked, or lie.
         let last_helped = self.helped.map_or(began.0, |(_, last)| last.max(began.0));
         let have_passed = (near.peek().is_some() && near.all(|it| is_served_by(seen, plan, it)))
-            || now >= last_helped + PROBATION_TIMEOUT;
+            || (now >= last_helped + PROBATION_TIMEOUT && self.moves_since_help > 1);
         ((have_passed && self.keeps_pace) || now >= began.0 + 2 * PROBATION_TIMEOUT).then_some(Verdict::Keep)
     }
 
@@ -233,6 +231,7 @@ impl Probation {
     pub(super) fn keeps_needing_help(&mut self, seen: Observed) -> bool {
         if std::mem::replace(&mut self.helps, helps(seen)) < self.helps {
             self.helped.get_or_insert((seen.now, seen.now)).1 = seen.now;
+            self.moves_since_help = 0;
         }
         self.helped.is_some_and(|(first, last)| last + STRETCH >= first + PROBATION_TIMEOUT)
             && has_failed_a_reader(seen, self.epoch)

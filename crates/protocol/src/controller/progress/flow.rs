@@ -11,7 +11,7 @@ use super::savers::Savers;
 use super::trail::Trail;
 use crate::Time;
 use crate::model::block::SourceId;
-use crate::settings::THROUGHPUT_WINDOW;
+use crate::settings::{PROBATION_TIMEOUT, THROUGHPUT_WINDOW};
 
 const MAX_ARRIVALS: usize = 4096;
 
@@ -37,6 +37,11 @@ pub struct Flow {
 impl Flow {
     pub fn is_moving(&self) -> bool {
         self.ingress.rate() > 0.0 || self.delivery.rate() > 0.0
+    }
+
+    /// Whether it is moving, or only between two frames that are seconds apart.
+    pub fn is_live(&self, now: Time) -> bool {
+        self.is_moving() || self.arrivals.lull(now) < 2 * self.arrivals.interval().min(PROBATION_TIMEOUT)
     }
 }
 
@@ -141,6 +146,14 @@ mod tests {
             [0..5000, 5000..5501, 5550..9000, 9000..12_000].map(&mut pace_after),
             [0.0, 1e3, 1e3, 0.0]
         );
+    }
+
+    #[test]
+    fn a_stream_of_rare_frames_is_live_between_them() {
+        let mut flow = Flow::default();
+        (1..4).for_each(|frame| flow.arrivals.record(ms(5000 * frame), Position(frame), Position(0)));
+        assert!(!flow.is_moving());
+        assert_eq!([19_900, 25_100].map(|now| flow.is_live(ms(now))), [true, false]);
     }
 
     #[test]
