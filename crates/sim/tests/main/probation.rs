@@ -119,16 +119,10 @@ fn among_late_messages(seed: u64, switches: u64) -> Scenario {
 
 #[test]
 fn messages_that_are_late_for_long_have_no_sound_plan_undone() {
-    let tally = holds(0..16, |seed| among_late_messages(seed, 2));
-    assert!(tally.switches >= 32 && tally.undone == 0 && tally.refusals.is_empty(), "{:?}", tally.refusals);
-}
-
-/// `unfused` has more round trips in a row than the first plan, and on such links it carries about half of the load.
-#[test]
-fn they_have_a_plan_with_more_round_trips_undone_only_for_its_pace() {
-    let tally = holds(0..16, |seed| among_late_messages(seed, 1));
-    assert!(tally.refusals.iter().all(|it| it.contains("fell behind")), "{:?}", tally.refusals);
-    assert!(tally.undone > 0 && tally.called_off == tally.undone, "{tally:?}");
+    for switches in [1, 2] {
+        let tally = holds(0..16, |seed| among_late_messages(seed, switches));
+        assert_eq!((tally.switches, tally.undone, tally.refusals), (16 * switches, 0, Vec::new()));
+    }
 }
 
 /// Every 1.3 s the first source, or else a node, stops for 0.3 to 0.9 s. No plan could have its output in time.

@@ -158,13 +158,17 @@ impl Probation {
     pub fn new(seen: Observed, epoch: Epoch, motive: Motive, before: &Plans) -> Probation {
         let (marks, flow) = (&seen.view().marks, seen.flow());
         let is_slipping = flow.delivery.rate() < MIN_SHARE_OF_LOAD.midpoint(1.0) * flow.ingress.rate();
-        // The rates are too coarse to show a small deficit, but it leaves no node idle.
+        let is_at_limit = is_slipping || marks.ingested.0 > marks.live.0 + marks.window / 2;
         let at_work = reports(seen).filter(|it| it.longest_task.is_some()).count();
-        let is_saturated = at_work as f64 >= MIN_SHARE_OF_LOAD * reports(seen).count() as f64;
-        let is_at_limit = is_slipping || is_saturated || marks.ingested.0 > marks.live.0 + marks.window / 2;
-        tracing::debug!(rate = flow.delivery.rate(), is_at_limit, "the old plan's pace");
-        let is_lenient = is_at_limit || motive == Motive::Choice { is_forced: true };
-        let share = if is_lenient { MIN_SHARE_OF_PRESENT } else { MIN_SHARE_OF_LOAD };
+        let share = if is_at_limit || motive == (Motive::Choice { is_forced: true }) {
+            MIN_SHARE_OF_PRESENT
+        } else if at_work as f64 >= MIN_SHARE_OF_LOAD * reports(seen).count() as f64 {
+            // It may be at its limit all the same, as the rates are too coarse to show a small deficit.
+            MIN_SHARE_OF_PRESENT.midpoint(MIN_SHARE_OF_LOAD)
+        } else {
+            MIN_SHARE_OF_LOAD
+        };
+        tracing::debug!(rate = flow.delivery.rate(), share, "the old plan's pace");
         Probation {
             epoch,
             motive,
