@@ -204,15 +204,15 @@ impl Probation {
         Some(probation)
     }
 
-    /// Call with every tick. `None` while it goes on.
-    pub fn judge(&mut self, seen: Observed) -> Option<Verdict> {
+    /// Call with every tick, and with the plan that has `failed` a reader, if any. `None` while it goes on.
+    pub fn judge(&mut self, seen: Observed, failed: Option<Epoch>) -> Option<Verdict> {
         let (view, now, has_moved) = (seen.view(), seen.now, self.progress.follow(seen));
         let plan = view.plans.log.last().filter(|_| !self.progress.is_at_rest(seen));
         let Some(plan) = plan.filter(|_| view.undoable() == Some(self.epoch)) else {
             return Some(Verdict::Keep);
         };
         self.moves_since_help += u64::from(has_moved);
-        if self.keeps_needing_help(seen) {
+        if self.keeps_being_helped(seen) && failed == Some(self.epoch) {
             return Some(Verdict::Undo(Flaw::NeedsHelp));
         }
         if self.began.is_none() && view.marks.live > plan.cut {
@@ -231,14 +231,13 @@ impl Probation {
         ((have_passed && self.keeps_pace) || now >= began.0 + 2 * PROBATION_TIMEOUT).then_some(Verdict::Keep)
     }
 
-    /// Call with every tick.
-    pub(super) fn keeps_needing_help(&mut self, seen: Observed) -> bool {
+    /// Call with every tick. Returns whether the nodes bear out a reader's complaint.
+    pub(super) fn keeps_being_helped(&mut self, seen: Observed) -> bool {
         if std::mem::replace(&mut self.helps, helps(seen)) < self.helps {
             self.helped.get_or_insert((seen.now, seen.now)).1 = seen.now;
             self.moves_since_help = 0;
         }
         self.helped.is_some_and(|(first, last)| last + STRETCH >= first + PROBATION_TIMEOUT)
-            && has_failed_a_reader(seen, self.epoch)
     }
 
     /// Whether somebody has chosen it, and it has shards on a node that `crawls` and that had none under the old plan.
