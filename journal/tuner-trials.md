@@ -24,6 +24,9 @@ By itself that took the user's 2 × 32 lanes from 12 + 12 + 8 channels to 16 + 8
 At first any piece could drop members that way. A small corner turn then put its whole first piece on one node, which is no corner turn, and a slow link under that node went unnoticed for 27 s.
 Only pieces with state may now shrink.
 
+We also let a narrow slice without state seem cheaper for each lane, since its vectors run across firings. The ranks' 37 lanes were then split by sensor in the first plan, which carried 90 MB/s where `dealt` carried 125.
+The tuner did not mend that, because the same error made `dealt` look hopeless. Such a slice now never counts as cheaper than its share.
+
 ## When to try
 
 | rule | what happened in the model of a cluster |

@@ -31,12 +31,15 @@ impl Written {
     /// For how many of a whole token's lanes a slice of so many takes time. A vector takes as long as a single lane, and
     /// the lanes that the widest vectors leave over go in narrow ones, and then one by one.
     pub(crate) fn lanes_worth(&self, lanes: usize, has_state: bool) -> f64 {
-        let passes = |lanes: usize| match lanes < MAX_WIDTH && !has_state {
+        let passes = |lanes: usize| (lanes / MAX_WIDTH + lanes % MAX_WIDTH / WIDTH + lanes % WIDTH) as f64;
+        let by_passes = self.lanes as f64 * passes(lanes) / passes(self.lanes).max(1.0);
+        match has_state {
+            true => by_passes,
             // Vectors then run across firings.
-            true => lanes as f64 / MAX_WIDTH as f64,
-            false => (lanes / MAX_WIDTH + lanes % MAX_WIDTH / WIDTH + lanes % WIDTH) as f64,
-        };
-        self.lanes as f64 * passes(lanes) / passes(self.lanes).max(f64::MIN_POSITIVE)
+            false if lanes < MAX_WIDTH => lanes as f64,
+            // It could be dealt by time, and no saving is sure enough to be cut up for.
+            false => by_passes.max(lanes as f64),
+        }
     }
 }
 

@@ -155,3 +155,12 @@ fn a_written_stage_is_cut_between_vectors_and_more_nodes_never_slow_it() {
         last = proposal.prediction.rate;
     }
 }
+
+#[test]
+fn a_written_stage_without_state_is_dealt_whole_however_awkward_its_lanes() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/tuner/unseen/ranks.toml");
+    let graph = Arc::new(retune_stages::load(path, []).unwrap().graph);
+    for nodes in [2, 3, 5, 12] {
+        assert_eq!(best(&graph, &Machines::alike(nodes)).unwrap().0.layout, Layout::Dealt, "{nodes} nodes");
+    }
+}
