@@ -92,6 +92,7 @@ def test_a_fault_leaves_no_part_of_a_file_and_the_rest_can_be_resumed(tmp_path):
     [
         (f"{BOTH} --output beams=all.npy", "all.npy is named twice"),
         ("in.npy --output beams={name}.npy --force", "in.npy is named twice"),
+        ("in.npy --output beams=new/../{name}.npy --force", "out of a folder that does not exist"),
         (f"{BOTH} --output beams={{name}}.fil", "holds one beam"),
         (f"{BOTH} --output beams={{beam}}/{{name}}.fil", "not of a folder"),
         (f"{BOTH} --output bems={{name}}.npy", "no output `bems`"),

@@ -111,6 +111,13 @@ impl Reprocess {
                 .wrap_err_with(|| format!("cannot reprocess {}", observed.name()))?;
             let files = || products.iter().flat_map(|it| &it.files);
             for file in files() {
+                // Making the folder would turn this into the name of a file that has not been checked.
+                ensure!(
+                    file.ancestors().all(|it| !it.ends_with("..") || it.exists()),
+                    help = "name the file without `..`",
+                    "{} leads back out of a folder that does not exist",
+                    file.display()
+                );
                 let is_read = file.exists() && read.iter().any(|it| is_same_file(it, file));
                 ensure!(
                     !is_read && written.insert(std::path::absolute(file).into_diagnostic()?),
