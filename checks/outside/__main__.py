@@ -28,6 +28,7 @@ import upkeep  # noqa: F401 (it adds its scenes)
 import waivers  # noqa: F401 (it adds its scenes)
 from gateways import ARRAY_SCENES, ArrayJudge, ArrayTrial
 from judge import Judge
+from losses import LOSS_JUDGES
 from machine import NEXT
 from racks import CHAIN_SCENES, ChainJudge, ChainTrial
 from scans import SCAN_SCENES, ScanJudge, ScanTrial
@@ -39,7 +40,7 @@ ROTA = [name for name in [*SCENES, "storm", "storm"] if NEXT or name != "upgrade
 TRIALS = dict.fromkeys(ARRAY_SCENES, ArrayTrial) | dict.fromkeys(CHAIN_SCENES, ChainTrial)
 TRIALS |= dict.fromkeys(SCAN_SCENES, ScanTrial)
 JUDGES = dict.fromkeys(ARRAY_SCENES, ArrayJudge) | dict.fromkeys(CHAIN_SCENES, ChainJudge)
-JUDGES |= dict.fromkeys(SCAN_SCENES, ScanJudge)
+JUDGES |= dict.fromkeys(SCAN_SCENES, ScanJudge) | LOSS_JUDGES
 
 
 def play(folder, settings):

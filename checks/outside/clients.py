@@ -19,7 +19,7 @@ import retune
 
 def patiently(opening):
     """Opening gives up when no controller has answered for 15 s, as documented."""
-    right = "feed" if role == "source" else "read" if role == "reader" else "cluster"
+    right = "feed" if role in ("source", "supplier") else "read" if role == "reader" else "cluster"
     while True:
         try:
             return opening(
@@ -60,6 +60,31 @@ def source(index):
             opened.close()
             return log("acked", source=index, life=life, position=opened.position)
         opened.flush()
+
+
+def supplier(number):
+    """All suppliers send the bytes of one life. While it has a file `.late`, this one trails by a second."""
+    width = settings["lanes"] // 2
+    first = [{"lane": range(number * width, (number + 1) * width)}] * (number < 2)
+
+    def samples(part, position):
+        index, opened = part["lane"].start // width, sys._getframe(1).f_locals["source"]
+        if not hasattr(opened, "is_noted"):
+            opened.is_noted = True
+            log("opened", source=index, life=1, position=position, began=time.monotonic())
+            (folder / f"slice{index}.holder").write_text(name)
+        while position < (end := int(board["end"])):
+            log("acked", source=index, life=1, position=opened.acknowledged)
+            board[f"acked{index}"] = max(board[f"acked{index}"], opened.acknowledged)
+            lag = (folder / f"{name}.late").exists() * settings["rate"] * model.FRAME
+            if (last := min(position + random.randint(1, 2 * model.FRAME), end, int(board["due"]) - lag)) > position:
+                log("sent", source=index, life=1, first=position, end=last)
+                board[f"sent{index}"] = max(board[f"sent{index}"], last)
+                return model.samples(position, np.ones(last - position, np.uint32), width)
+            time.sleep(0.02)
+        log("closing", source=index, position=position)
+
+    patiently(lambda cluster: cluster.supply("x", samples, first=first, host=(folder / f"{name}.host").read_text()))
 
 
 def note_acknowledgements(opened, index, life, known=0):
@@ -107,6 +132,8 @@ def reader(output, best_effort=False):
             data=tokens[rows],
             crc=zlib.crc32(tokens),
             part=part,
+            withheld=opened.withheld,
+            through_state_from=opened.through_state_from,
             missed=opened.missed[told:],
         )
         board[slot] = opened.position * per_token

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import random
+import re
 import socket
 import struct
 import sys
@@ -22,7 +23,7 @@ from salvage import Salvage, Sent  # noqa: E402
 
 ANTENNAS, HEAP, STRETCH, RATE, PORT = 8, 2048, 64, 50_000, 7148
 PAIRS = [["gateway0", "gateway1"], ["gateway2", "gateway3"]]
-ARRAY_SCENES = ("array", "pooling", "skewed", "dark_antenna")
+ARRAY_SCENES = ("array", "pooling", "skewed", "dark_antenna", "turns")
 PROGRAM = f"""frame = 4096
 [parameters]
 sample_rate = {RATE}
@@ -38,8 +39,10 @@ flags = "flags"
 """
 
 
-def voltages(heap):
+def voltages(heap, is_packable=True):
     """No value is zero, so that none is mistaken for what stands in for a lost one."""
+    if not is_packable:
+        return np.random.default_rng(heap).integers(1, 256, (HEAP, ANTENNAS, 2), np.uint8).view(np.int8)
     return np.random.default_rng(heap).integers(1, 128, (HEAP, ANTENNAS, 2), np.int8)
 
 
@@ -74,6 +77,10 @@ class ArrayTrial(Trial):
         return self.expect(
             [82], eventually(lambda: '"listening"' in log.read_text()[skipped:], 30), f"{name} starts"
         )
+
+    def is_active(self, gateway):
+        roles = re.findall(r'"role": ?"(\w+)"', (self.folder / f"{gateway}.log").read_text())
+        return roles[-1] == "active"
 
     def catches_up(self):
         """Whether the output reaches what has been sent by now, so that no gateway has the only copy of anything."""

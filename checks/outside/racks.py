@@ -3,7 +3,6 @@
 import contextlib
 import itertools
 import json
-import re
 import sys
 import time
 from collections import deque
@@ -23,7 +22,7 @@ sys.path.append(str(ROOT / "tests/kit"))
 from array_site import SMALL  # noqa: E402
 from digitisers import digitisers_for  # noqa: E402
 
-CHAIN_SCENES = ("rack", "rack_feed", "salvage", "home_gateway")
+CHAIN_SCENES = ("rack", "rack_feed", "salvage", "home_gateway", "double_loss")
 LIVE = ROOT / "programs/live.toml"
 DELAY_SECONDS = 3
 CHAIN = {
@@ -49,13 +48,10 @@ class ChainTrial(ArrayTrial):
             f"-D{key}={value}" for key, value in (SMALL | {"sample_rate": settings.sample_rate}).items()
         ]
         flags += [] if settings.tune else ["--no-tune"]
+        flags += ["--give-up-after", settings.give_up_after] * bool(settings.give_up_after)
         answer = self.order("submit", program, "--keep", 600, *flags)
         assert answer.ok, f"the program was refused: {answer.said}"
         self.start_array(__file__, f"keys/{settings.right}.toml", f"--close --buffer {settings.buffer}")
-
-    def is_active(self, gateway: str) -> bool:
-        roles = re.findall(r'"role": ?"(\w+)"', (self.folder / f"{gateway}.log").read_text())
-        return roles[-1] == "active"
 
     def dump(self, name: str, *options: object) -> np.ndarray:
         path = self.machine.data / "dump.npy"
@@ -214,7 +210,7 @@ def send(folder: Path, addresses: list[str]) -> None:
     for heap in itertools.takewhile(lambda heap: heap * HEAP < board["end"], itertools.count()):
         due = began + heap * HEAP / settings["sample_rate"]
         time.sleep(max(0, due - time.monotonic()))
-        samples, late_antennas = voltages(heap), int(board["delayed"])
+        samples, late_antennas = voltages(heap, settings.get("packable", True)), int(board["delayed"])
         for digitiser in digitisers:
             if late_antennas >> digitiser.antennas.start & 1:
                 delayed.append((due + DELAY_SECONDS, digitiser, heap * HEAP, samples))
@@ -233,7 +229,7 @@ def read(folder: Path, output: str) -> None:
     board, log = record.open_board(folder), record.open_log(folder, output)
     opened = retune.Cluster(folder / "keys/read.toml").read(output, subscription=output)
     for tokens in opened:
-        log("got", first=opened.position - len(tokens), data=tokens)
+        log("got", first=opened.position - len(tokens), data=tokens, withheld=opened.withheld)
         board[output] = opened.position * SMALL["integrate"] * SMALL["channels"]
 
 

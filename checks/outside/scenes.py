@@ -31,6 +31,8 @@ def draw(name, seed):
         "sliced": [True, False],
         "lead": [2, 5],
         "fill_after": 0,
+        "give_up_after": 0,
+        "suppliers": 0,
         "tune": [True, False],
         "chains": False,
         "flushes": False,

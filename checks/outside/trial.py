@@ -98,6 +98,8 @@ class Trial:
         flags += ["--fill-after", settings["fill_after"]] * bool(settings["fill_after"]) + ["--no-tune"] * (
             not settings["tune"]
         )
+        flags += ["--give-up-after", settings["give_up_after"]] * bool(settings["give_up_after"])
+        flags += ["--subscription=loop_file=loop"] * (settings["scene"] == "given_up_input")
         flags += ["--subscription=file=plain", "--keep", 5] * settings["files"]
         while not (answer := self.order("submit", folder / "host.toml", *flags)).ok:
             least = re.search(r"--disk (\d+)MB", answer.said)
@@ -108,8 +110,11 @@ class Trial:
             time.sleep(2)
         for name in self.readers:
             self.client(name, "reader", outputs[name], name == "casual")
+        self.sources = [f"source{index}" for index in range(settings["suppliers"] or 2)]
         for index, name in enumerate(self.sources):
-            self.client(name, "source", index)
+            if index >= 2:
+                self.move(name, self.nodes[index % len(self.nodes)])
+            self.client(name, "supplier" if settings["suppliers"] else "source", index)
         self.client("sleeper", "sleeper")
         background(self.keep_time)
         assert eventually(lambda: all(self.board[name] for name in self.readers if name != "trailing"), 30), (
