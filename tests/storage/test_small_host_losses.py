@@ -108,6 +108,19 @@ def test_a_small_third_host_serves_only_while_the_second_does(bed, hosts):
     await_state(bed, "up", "third", *second)
 
 
+def test_a_small_third_host_that_was_there_at_the_submit_outlives_the_second(bed):
+    cluster, tokens = start(bed, "aaabb", disk="64MiB"), noise(300 * FRAME, LANES)
+    (bed.folder / "delay.toml").write_text(PROGRAM)
+    program = retune.Program.load(bed.folder / "delay.toml")
+    join(bed, "third", "c", disk="16MiB")
+    cluster.submit(program, tune=False)
+    source, reader = cluster.source("x"), Reader(cluster, expected=program.reference(x=tokens)["out"])
+    kill(bed, "n3", "n4")
+    await_state(bed, "down", "n3", "n4")
+    Call(lambda: (source.send(tokens), source.close()))
+    bed.assert_gets(reader, len(tokens), 45)
+
+
 def test_a_node_that_was_paused_while_it_awaited_room_serves_once_there_is_room(bed):
     feed_some(bed, "aaa")
     join(bed, "small", "b", disk="16MiB", state="drained")
