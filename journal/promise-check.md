@@ -904,3 +904,36 @@ Neither pass exercised P14, P19, P23, P32, P35, P61, P62, P78, P83, P85 to P87, 
 | The test of C25, in 52e44560 | As strict. Its 100 seeds and limit are the same, and further seeds can only add failures. That limit of 18 stalls is now slack, since none stalls. |
 | The unit tests of trials | Removed with that mechanism. |
 | `another_version_is_refused`; the gateway's oracle; the simulator's observer of amendments | As strict, or stricter. |
+
+## After suppliers, turns, relays and lost input
+
+These ran at d6964963 and 28c7e6ec. Eight runs with suppliers, and those of `fft` and `reprocess`, used the build that first had `Cluster.supply`. All shared four cores, and were up to 88% starved. **The cluster gave no wrong answer, lost nothing, and acknowledged nothing falsely.**
+
+| what | runs | seen |
+|---|--:|---|
+| `suppliers` | 10 | The leader ordered 89 moves. A fault followed within a second of each that the scene had provoked. Six runs had only the right to feed. No source reopened before an acknowledged position. |
+| `turns` | 4 | 74 moves of gateways were asked for, each with a fault. All 55,792 heaps were exact. One run had only the right to feed. |
+| `late_home` | 2 | With the other nodes frozen in mid-fault, all 694 acknowledged blocks were on two hosts. |
+| A spared machine, by hand | 2 | One source of four trailed, beside seven nodes on four hosts. Its machine held no block, and all 648 were on two hosts. Output stayed exact when a host of three nodes then died. |
+| `lost_home`, `bad_home`, `relay`, `moving`, `rivals`, `home_storm` | 1 each | All kept. |
+| `double_loss` | 7 | **Output was back 0.24 to 1.07 s after its time was up.** 10 to 75 beams were withheld, each of which read a lost block, and the rest were exact. No other node's file had a block of samples that was given up. In two runs the active gateways died too. |
+| `given_up_input` | 15 | 29 losses, of which 7 restarted the state. All tokens had the value that the manual gives. After a restart only the reference judges state, and it gave all 13 recordings again. |
+| TLS, through a relay | 1 | Of 38,801 records, cut into 91,848 pieces, 108 were flipped, shortened, dropped, repeated, swapped or led by a plain one. No connection carried records for over 0.45 s after that, and 132 MB came back exact. |
+| `fft`, `ifft` | 14 shapes | Nine, of 1 to 2²² points, were within 2·10⁻⁷ of NumPy, with the reference's bits. Five bad ones were refused clearly. |
+
+- **`reprocess --force` could overwrite a recording,** if the output's name led out of a missing folder, as `new/../{name}.npy` does. That is now refused.
+  Two flaws stay. `--resume` keeps a short output after its observation has gained files, and `{beam}` in a recording's own name is taken for the pattern.
+- A reading of `net/src/tls` found no fault. Each nonce comes from one counter, which advances even if the write then fails. A record is opened into the unfilled part of the caller's buffer, which counts as filled only once the tag is right. A bad record ends both directions.
+- **A mistake of the check:** its first judge put the zeros of both losses into all marked tokens. One that is read between two losses rightly has the real samples of the second.
+- Two runs broke P84, since the reference took over 60 s while 84 and 95% starved. By hand it needed 15 and 21 s of a core, and gave the recordings' bits.
+- Sparing needs three sources, so no scene reaches it. `--placed` gateways were not tried, and `--spoil` does not know the new judges.
+
+### Tests changed from 185a0c16
+
+| test | ruling |
+|---|---|
+| The observer's `bystanders` | As strict for a main program, by reading. A best-effort guest can be neither a replacement nor a mend, names are never reused, and `--next` takes the excuse away. No planted bug shows that this check fires, and none did before. |
+| `test_storage_small_third_host.py`, deleted | **One case was lost:** a small host that is there at the submit. It is back, in `test_small_host_losses.py`. All four old cases pass unchanged. |
+| `test_blocked_drain.py`; the test of F57 | As strict. Their file systems shrink after the node has measured them, so it still counts on too much. |
+| The three of 37f46373 | As strict. Limits and totals are the same. `test_hosts.py` now looks at every line of `waiting_for`, and not only the first. |
+| `the_stream_goes_on_when_losses_leave_the_second_host_too_small`, which is new | It adds a quarter to the least disks, since a first plan can crowd a source out on those. That stall has no test or page of its own. |
