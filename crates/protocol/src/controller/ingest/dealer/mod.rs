@@ -370,8 +370,9 @@ impl Dealer {
         let weighed = self.nodes.keys().copied().filter(|&node| is_weighed(node));
         let readings = Vec::from_iter(weighed.map(|node| self.reading(now, node, table, usual)));
         let slow = timed.get(timed.len().saturating_sub(1) / 2).unwrap_or(&usual).mul_f64(SLOW_CORES);
+        // One that is weak from the start may never have finished a frame.
         let is_weak = |Seat { gauge, .. }: &Seat| {
-            gauge.load().and_then(|it| it.processor.per_frame) > Some(slow)
+            gauge.load().and_then(|it| it.processor.per_frame).is_none_or(|time| time > slow)
                 && !gauge.is_receiving(&self.frontier)
         };
         let is_weak = |node| self.nodes.get(&node).is_some_and(is_weak);
