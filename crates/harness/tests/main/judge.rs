@@ -247,3 +247,20 @@ fn one_refused_switch_fails_a_run_even_if_it_was_not_forced() {
     assert!(passes(Event::Switch { number: 2, step: SwitchStep::Retire }));
     assert!(!passes(Event::RequestFailed { what: "switch 2".into(), why: "too slow".into() }));
 }
+
+#[test]
+fn a_slice_that_has_moved_is_judged_by_time_whichever_supplier_is_read_first() {
+    let is_successor =
+        |entry: &Entry| matches!(entry.event, Event::Acknowledged { source: 0, .. }) && entry.at > 30.0;
+    let reorder = |record: &mut Vec<Entry>| record.sort_by_key(|entry| !is_successor(entry));
+    let refused = |report: Report| serde_json::to_value(report).unwrap()["refused_bytes"].as_f64().unwrap();
+    assert_eq!(refused(judged(reorder)), 0.0);
+    let late = |record: &mut Vec<Entry>| {
+        hold_up(record, 20.0..24.0, |entry| matches!(entry.event, Event::Acknowledged { source: 0, .. }))
+    };
+    let moved = refused(judged(|record| {
+        late(record);
+        reorder(record)
+    }));
+    assert!(moved > 0.0 && moved == refused(judged(late)));
+}
