@@ -30,13 +30,3 @@ pub fn other_processors(_: usize) -> Vec<usize> {
 
 #[cfg(not(target_os = "linux"))]
 pub fn move_to(_: usize) {}
-
-/// The calling thread, and those that it starts, give way at once to any other. A failure only costs time.
-#[allow(unsafe_code)]
-pub fn take_only_idle_time() {
-    #[cfg(target_os = "linux")]
-    // SAFETY: the call only reads the parameters, for which zeros are valid.
-    unsafe {
-        libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed());
-    }
-}

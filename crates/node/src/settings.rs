@@ -36,10 +36,6 @@ pub struct Settings {
     pub advertise: Option<String>,
     pub dir: PathBuf,
     pub cores: usize,
-    /// Whether tasks give way at once to every other thread of the machine, so that links and sources never wait for a
-    /// core. It is off by default, since another busy process would starve them. Turn it on where only the node and its
-    /// sources run. See journal/block-cost.md.
-    pub is_dedicated: bool,
     /// For the whole process.
     pub memory_bytes: u64,
     pub disk_bytes: u64,

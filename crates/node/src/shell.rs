@@ -67,7 +67,7 @@ pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
         links,
         events,
         disk_events,
-        workers: Workers::start(&settings, &store.reader(), &answers),
+        workers: Workers::start(settings.cores, &store.reader(), &answers),
         reads: reader::start(store.reader(), answers),
         writer: Writer::new(store, outcomes),
         overhead: Overhead::new(settings.memory_bytes),
