@@ -82,7 +82,7 @@ These are from six Zen 4 machines during one run at 26 GB/s: `perf`, and the cou
 - **A block takes 12 packets:** 6.5 with samples, 1.5 with answers, and 4 bare acknowledgements. A weak machine's takes 15. Between 0.3 and 2.4% of a source's bytes were sent again, mostly as needless probes.
 - **Packets hardly matter.** The tunnel and the kernel took 1.06 cores for 138 MB/s on the wire. Under the probe, which has 8.5 packets for a block, they took 1.08 for 140.
 - **A late source adds a tenth to every link.** While sources were on time, 0.98 to 1.03 bytes crossed for each byte of input. While one was 3 s late it was 1.09 to 1.15, and 0.93 would do.
-  Nodes fetched single blocks from most of the homes, so spares were gathering frames. By those bytes it was one frame in twenty, and a spare finished one in 200. We did not find why they began.
+  Nodes fetched single blocks from most of the homes, so spares were gathering frames. By those bytes it was one frame in twenty, and a spare finished one in 200. In a later run, 890 of 1,277 takeovers came with no bid from the worker, as when a reader has turned away from it. We did not find why readers do.
 - **The loop and the source wait for a core two thirds as long as they run.** A task takes all four cores, at a niceness of 5.
 
 ## Tried or worked out, and not kept
@@ -91,12 +91,23 @@ These are from six Zen 4 machines during one run at 26 GB/s: `perf`, and the cou
 |---|---|
 | A spare gathers only once the frame is stored. | In the model of 72 machines with pauses and a source that is 4 s late, fetched bytes fell from 0.023 to 0.016 of the input. But with sources on time, p99 rose from 1.3 to 2.1 s. One seed. |
 | A spare gathers an unstored frame only if the worker ignores its ping for 100 ms. | 0.024, and 1.5 s. The model does not show the real machines' tenth. |
-| Workers in `SCHED_IDLE`. | In a probe on four cores, five threads passed work along beside four that spun. They waited for 0.7 cores at a niceness of 5, and for 0.01 so. The p99 of a round fell from 15 to 2.9 ms, and the spinners lost 5%. But any busy process beside a node would starve it, also while it holds a lock. |
+| Workers in `SCHED_IDLE` (the commit "Let a node on a dedicated machine compute only in idle time"). | In a probe on four cores, five threads passed work along beside four that spun. They waited for 0.7 cores at a niceness of 5, and for 0.01 so. The p99 of a round fell from 15 to 2.9 ms, and the spinners lost 5%. But any busy process beside a node would starve it, also while it holds a lock. On real machines it was not shown to win: see below. |
 | Workers with slices of 6 to 100 ms. | No gain in that probe. |
 | Reading a block only once all of it has come, with no low-water mark. | A script's acknowledgements fell from 2.9 to 1.6 a block on a slow link, and from 1.7 to 1.5 on a fast one. With a small MTU it would stall the sender. |
 | Finding misfits in the loop that packs (the commit "Find misfits while packing a Rice group, and gather its tails afterwards"). | 0.19 to 0.24, against 0.18 to 0.21, in one pair of runs. The stall that we blamed on misfits moved to the prefetches. |
 | Lending pages to the socket with `splice`. | Not built. Clearing the socket's fresh pages is a tenth of a source on the Xeon. But between containers the receiver may read a page after acknowledging it, so each would be held, and go cold, until the receipt. |
 | Keeping a member's block in the arena until it is synced. | Not built. It saves the home about 0.04 now, and every later use of the block would need the disk. |
+
+`SCHED_IDLE` was also tried on 200 Zen 4 machines, with `chrt` on the workers of 281ca29c. Each figure is from one run.
+
+| | niceness 5 | `SCHED_IDLE` |
+|---|--:|--:|
+| 26 GB/s: p99 delay, s | 8.5 | 3.7 |
+| the median frame's last block, s | 0.92 | 0.66 |
+| the loop's and the source's waits, in cores | 0.22, 0.19 | 0.13, 0.11 |
+| 21 GB/s: p99 delay, s | 2.1 | 4.5 |
+
+The first run also had a weak reader. The waits fell, but single late slices decide a run of 30 s, so it would take several pairs to tell.
 
 ## Wrong guesses
 
