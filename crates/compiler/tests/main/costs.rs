@@ -140,7 +140,7 @@ fn the_best_plan_is_never_rated_below_a_named_layout() {
 /// A written stage on 2 × 32 lanes. Three slices of 12, 12 and 8 channels would take longer than two of 16.
 #[test]
 fn a_written_stage_is_cut_between_vectors_and_more_nodes_never_slow_it() {
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/tuner/unseen/canceller.toml");
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/tuner/unseen/programs/canceller.toml");
     let program = retune_stages::load(path, []).unwrap().program;
     let text = program.text.replace("channel=40", "channel=32");
     let graph = Arc::new(retune_stages::build(&retune_graph::Program { text, ..program }).unwrap());
@@ -158,7 +158,7 @@ fn a_written_stage_is_cut_between_vectors_and_more_nodes_never_slow_it() {
 
 #[test]
 fn a_written_stage_without_state_is_dealt_whole_however_awkward_its_lanes() {
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/tuner/unseen/ranks.toml");
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/tuner/unseen/programs/ranks.toml");
     let graph = Arc::new(retune_stages::load(path, []).unwrap().graph);
     for nodes in [2, 3, 5, 12] {
         assert_eq!(best(&graph, &Machines::alike(nodes)).unwrap().0.layout, Layout::Dealt, "{nodes} nodes");
