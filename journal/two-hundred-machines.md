@@ -206,3 +206,4 @@ Six small machines first try the scripts for a few minutes. Stolen cores, and tu
 2. What rate holds when sources move, and how many move in a minute?
 3. Of the 0.7 cores that the tunnel and the kernel take, how much goes to small packets?
 4. Are sound plans kept at that size, and does a switch behind 2 TB stall?
+5. While one slice is late, takeovers rise sevenfold and load every link. Do readers cause that by hedging, and is the delay lower if they do not? The model does not show it.
