@@ -2,7 +2,9 @@
 
 ## Status
 
-Open. Copies that only move a block are now paced by their answers, one at a time at least. Stalls were then still 0.58, 0.66 and 0.79 s, in three runs at once on a crowded machine. Why was not traced. One block takes such a link 0.14 s, so copies may have to go in parts.
+Open. Each sender keeps one move under way, but three could meet at one receiver, whose input then queued: delay rose from 0.3 to 1.8 s, with a stall of 0.53 s.
+Moves now take a third of their receiver's link at most. In two runs delay stayed under 1 s, but the stalls were 0.51 and 0.56 s. A third began 3.7 s late on a starved machine, and stalled for 3.4 s.
+One block takes that link 0.28 s, and a frame can meet a move both on its way in and on its way out. So copies must go in parts.
 
 ## Who found it
 

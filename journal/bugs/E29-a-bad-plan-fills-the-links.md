@@ -13,7 +13,11 @@ Open. Nothing is lost, and no answer is wrong. It came with [the guard](../guard
 
 ## Cause
 
-Not traced. Links do not put the guard's bytes first, and the old plan borrows its carry from the new owner, over the very link that is slow.
+In the model, the links hardly held up the guard: the old plan mostly answered in 150 ms. The rest of each gap was the reader's own wait, which grew with each relapse, and with the slow plan's spacing.
+[The first is gone](../needed-help.md). Gaps were then 320 to 383 ms under one timing, and 569 ms under a later one, which was not traced. Links still have no order by urgency.
+
+In the scene, the first plan's node crawled, and stand-ins then did its work, so the plan passed. It is now undone once the node is found to crawl. The new plan also deals input to that node, and the guard cannot make output without it.
+The next two plans are still kept, in one run each with a slow link and a stuttering node. Their shards name a sound node second, and with the slow link they carried the whole load.
 
 ## Tests
 

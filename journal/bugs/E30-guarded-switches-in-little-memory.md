@@ -10,7 +10,8 @@ Three nodes have the least memory that `submit` accepts, and guests come and go.
 
 ## The cause
 
-It has not been traced, and no fix was tried. The old plan now stays beside the new one for longer, so both may compete for memory.
+In four of eight stalls the reader was a guest's, and had had only its first few tokens. That looks like the case in C25, in which those need no input, and the next wait for the backlog.
+It has not been traced further, and no fix was tried. The old plan now stays beside the new one for longer, so both may compete for memory.
 
 ## Tests
 

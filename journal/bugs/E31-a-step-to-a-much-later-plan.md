@@ -10,7 +10,10 @@ Seeds 11 and 23 of the test wait 543 and 525 ms too long, with no fault.
 
 ## The cause
 
-It has not been traced, and no fix was tried.
+Both late frames lie before the cut, and belong to the old plan, which is `dealt` with tasks of 0.6 to 0.8 s. Each waited on its worker behind another task of that plan.
+In seed 11 that one had been taken over from a node which then finished it first. Both seeds have gaps of over 350 ms with no switch.
+
+No fix was tried. The quicker new plan could guard the old one before the cut.
 
 ## Tests
 

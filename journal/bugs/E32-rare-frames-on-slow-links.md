@@ -10,7 +10,9 @@ Eight nodes get a frame every 5 s, over links that take 1.4 s for one. A switch 
 
 ## The cause
 
-It has not been traced, and no fix was tried. The gate that the guard replaced used to refuse such a switch. The delay rises from 1.6 to 4.1 s in one step, so the guard does not bridge it.
+A reader let the plan pass after 6 s without help, which here is two frames. Those were on time by luck, as their nodes held them. The guard had then gone when the first fetched frame came.
+
+[No timer ends the guard now](../needed-help.md). In one run of each case the plan was undone after `switch` had answered, and the stalls were 0.09 and 0.13 s. That is too few runs to take the mark off.
 
 ## Tests
 

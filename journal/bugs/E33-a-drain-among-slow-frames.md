@@ -10,7 +10,10 @@ Three nodes share a frame that takes one core 7.5 s, and one is drained. Two run
 
 ## The cause
 
-It has not been traced, and no fix was tried. Both runs that stalled had other timed tests beside them.
+In a simulation of that case, the drain ended 0.2 s after the commit, long before the cut. It waited for old plans only while the stream moved, and rates over 2 s are zero between such frames.
+The node then left, and the old plan could guard nothing. A drain now waits between frames too, and the verdict waits for an output that needed no help.
+
+The test needs six quiet cores, and has not been run on such since.
 
 ## Tests
 

@@ -34,13 +34,13 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C110](C110-a-standby-waits-for-the-election.md) | A standby waits for the election if the leader dies with the active gateway |  | [test_takeover_with_the_leader.py](../../tests/large/test_takeover_with_the_leader.py) | No fix was tried |
 | [D23](D23-floods-at-a-starved-controller.md) | Floods at the port of a controller that is short of processor time hold up orders and output | 9051c61f, 60a13217 | [test_a_flood_of_handshakes_at_a_starved_controller_keeps_no_new_caller_out](../../tests/large/test_attacks.py) | Three causes are mended, and connected callers get their turn. That does not help a new call in the kernel's queue |
 | [E11](E11-overload-with-state.md) | Near or beyond a plan's limit, a program with state stalls for a little over 500 ms | 7f1b9d7c, 132bfaa6, c9b9f6f0 | [a_new_shard_need_not_redo_what_a_fast_old_one_has_answered](../../crates/sim/tests/main/state.rs) | Ten causes are mended, and one in part. Two wider priorities for the foremost reader moved the stalls elsewhere |
-| [E21](E21-links-with-long-delays.md) | A plan that moves few bytes is committed onto links with long delays, and stalls output |  | [a_switch_onto_slow_links_does_not_stall_whether_or_not_a_reader_vouches_for_it](../../crates/sim/tests/main/slow_plans.rs) | No fix was tried |
-| [E29](E29-a-bad-plan-fills-the-links.md) | A plan that overloads links stalls output before it is undone, or is kept |  | [probation.rs](../../crates/sim/tests/main/probation.rs) | Less help is excused |
+| [E21](E21-links-with-long-delays.md) | A plan that moves few bytes is committed onto links with long delays, and stalls output |  | [a_switch_onto_slow_links_does_not_stall_whether_or_not_a_reader_vouches_for_it](../../crates/sim/tests/main/slow_plans.rs) | No timer ends the guard |
+| [E29](E29-a-bad-plan-fills-the-links.md) | A plan that overloads links stalls output before it is undone, or is kept |  | [probation.rs](../../crates/sim/tests/main/probation.rs) | A plan that moves work to a crawling node is undone |
 | [E30](E30-guarded-switches-in-little-memory.md) | Guarded switches stall more often in the least memory |  | [state.rs](../../crates/sim/tests/main/state.rs) | No fix was tried |
-| [E31](E31-a-step-to-a-much-later-plan.md) | A switch to a plan that answers much later stalls a little too long |  | [switches.rs](../../crates/sim/tests/main/switches.rs) | No fix was tried |
-| [E32](E32-rare-frames-on-slow-links.md) | A switch between rare frames on slow links stalls for seconds |  | [test_slow_links.py](../../tests/switches/test_slow_links.py) | No fix was tried |
-| [E33](E33-a-drain-among-slow-frames.md) | A drain among slow frames sometimes stalls for seconds |  | [test_drain_stalls.py](../../tests/switches/test_drain_stalls.py) | No fix was tried |
-| [E24](E24-a-drain-fills-slow-links.md) | The copies of a drain fill slow links, and stall output |  | [test_switches_slow_links.py](../../checks/finds/switches/test_switches_slow_links.py) | No fix was tried |
+| [E31](E31-a-step-to-a-much-later-plan.md) | A switch to a plan that answers much later stalls a little too long |  | [switches.rs](../../crates/sim/tests/main/switches.rs) | Traced to the old plan |
+| [E32](E32-rare-frames-on-slow-links.md) | A switch between rare frames on slow links stalls for seconds |  | [test_slow_links.py](../../tests/switches/test_slow_links.py) | No timer ends the guard |
+| [E33](E33-a-drain-among-slow-frames.md) | A drain among slow frames sometimes stalls for seconds |  | [test_drain_stalls.py](../../tests/switches/test_drain_stalls.py) | A drain waits for the old plan between frames |
+| [E24](E24-a-drain-fills-slow-links.md) | The copies of a drain fill slow links, and stall output |  | [test_switches_slow_links.py](../../checks/finds/switches/test_switches_slow_links.py) | Moves take a third of the receiver's link |
 | [E13](E13-switches-on-a-thousand-nodes.md) | On 1,000 node processes and 16 cores, switches stalled for up to 3.1 s | e0e97031 | [test_switches_do_not_stall](../../tests/large/test_thousand_nodes.py) | The forecast, the trial and a bound on proposals did not cure it on 16 cores |
 | [F10](F10-scale-never-reached.md) | 40 GB/s was never reached |  | [test_the_standard_chain_keeps_up_with_the_whole_array](../../tests/large/test_full_rate.py) | 200 machines sustain 14 GB/s, and fall behind at 26. Its three faults: [a backlog](F10-switch-behind-terabytes.md), [a second run](F10-second-run-starts-late.md), [state on one core](F10-state-on-nodes-of-one-core.md) |
 | [F34](F34-slow-link-costs-more-than-silence.md) | A slow link under a node with state costs seconds more than a silent node |  | [test_privileged_a_slow_link_costs_no_more_than_a_silent_node](../../tests/large/test_slow_link_delay.py) | No fix was tried |
