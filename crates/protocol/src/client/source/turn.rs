@@ -150,7 +150,12 @@ impl Source {
     /// Names an edge, if the leader has asked for one and nothing else is being settled.
     fn answer_leader(&mut self) {
         let (Phase::Writing(writer), Some(earliest)) = (&self.phase, self.turn.asked) else { return };
-        let is_settled = self.filling == Filling::Done && self.renewal.is_none() && self.marked();
+        // Its turn could otherwise end before its caller's repeats of what it found have been compared.
+        let found = writer.extent.max(self.agent.view().sources[writer.id.source].adoptions.reach());
+        let is_settled = self.filling == Filling::Done
+            && self.renewal.is_none()
+            && self.marked()
+            && writer.checked >= found;
         if !self.turn.is_movable || self.role != Role::Real || self.turn.until().is_some() {
             self.turn.asked = None;
         } else if is_settled && self.turn.preceded.is_none() {
@@ -158,7 +163,7 @@ impl Source {
             let entry = &self.agent.view().sources[source];
             // A block that has been put to the vote has been begun.
             let voted = if has_jury { writer.checked } else { 0 };
-            let taken = [writer.extent, writer.replicated, voted, entry.adoptions.reach(), entry.fills.end()];
+            let taken = [found, writer.replicated, voted, entry.fills.end()];
             let edge = frame_from(&writer.id.graph, writer.id.input, taken.into_iter().fold(0, u64::max));
             let edge = edge.max(writer.copies.next_frame()).max(earliest);
             let request = self.agent.request(Request::Yield { run, source, incarnation, edge, secret });
