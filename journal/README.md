@@ -117,6 +117,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [The history as a subscription](history-subscriptions.md): a follower of the tables holds versions as a reader holds input.
 - [Where late outputs lost their time](late-outputs.md): a tool that traces them, four faults that it found, and why frames are no shorter.
 - [Home copies](home-copies.md): a block's first copy stays on its source's machine, so it crosses the network once.
+- [A weak machine only sends](weak-machines.md): relays for a late home, and sparing that must not fill the links.
 - [Dealing by measured queues](measured-queues.md): nodes get frames in turn, by weights that follow their queues.
 - [A run that starts sooner](quick-start.md): tables go down two trees, and all cores touch the memory.
 - [Dealing late](dealing.md): each frame went to the node that would finish it first, and receivers grant its blocks. It replaced the remedies of the next entries.

@@ -20,6 +20,8 @@ Both changes are in [copies.rs](../../crates/protocol/src/client/source/copies.r
 - `judge_copies` should send no ping while nothing later has been stored, and the block may well be crossing still. That is its length at `MIN_RATE`, up to 0.7 s.
 - `add_copies` should count on a copy that `is_crossing`, even if its node is silent.
 
+Both were tried in 5f7e8921, though not on this test. The first made `a_plan_that_the_links_cannot_carry_does_not_hold_up_input` fail in the model, so they were [taken out](../weak-machines.md#what-failed).
+
 ## Tests
 
 `test_privileged_a_large_block_crosses_once_at_three_quarters_of_the_links_rate` in [test_full_uplink.py](../../tests/ingest/test_full_uplink.py)
