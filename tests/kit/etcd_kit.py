@@ -1,6 +1,7 @@
 """Members of etcd that run under `retune etcd`."""
 
 import contextlib
+import fcntl
 import json
 import os
 import shutil
@@ -26,6 +27,16 @@ def is_alive(group):
                     with contextlib.suppress(OSError):
                         if Path(f"/proc/{process}/task/{task}/stat").read_text().rsplit(") ")[-1][0] not in "ZX":
                             return True
+    return False
+
+
+def is_locked(database):
+    """The lock lasts as long as the file is mapped, which can be a moment longer than the process."""
+    try:
+        with database.open("rb") as file:
+            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    except OSError as error:
+        return isinstance(error, BlockingIOError)
     return False
 
 
@@ -92,6 +103,8 @@ class Members:
             # etcd may outlive its guard by a moment, and holds its lock and its ports until it has gone.
             group = self.bed.processes[f"etcd{index}"].pid
             require(eventually(lambda: not is_alive(group), 60), "etcd to end")
+            database = self.data / f"etcd{index}/member/snap/db"
+            require(eventually(lambda: not is_locked(database), 60), "etcd's lock to go")
 
     def copy_disk(self, index):
         self.signal(index, signal.SIGSTOP)
