@@ -54,3 +54,23 @@ And an earlier plan, placed again on other nodes, could come out as the present 
 - Plans take turns in one run. A loop that was cut into pieces ran at 0.2 MB/s, and the best plan, which came next, read 0.4. Plans that follow a poor one now run again.
 - Other work moved one plan's rate from 246 to 217 MB/s between two runs, and another's from 123 to 89 within a run. So the best frozen plan runs again straight after the tuner's, and that figure is the yardstick.
 - With each node under a quota, the less busy of two equal nodes can seem twice as quick. That handicaps the tuner, but whole cores were not to be had.
+
+## Runs
+
+[The manual](../docs/tuner.md#how-well-it-does) has the last run of each case. These came before, as parts of the best frozen plan, on equal nodes and with one slowed.
+
+| program | new splits, but the old tuner | with trials |
+|---|---|---|
+| canceller | 88%, 86% | 102%, 101% |
+| ranks | not run | **72%,** 97%, before the mend above |
+| comb | 109%, 113%, against a search that had lost its best plan | |
+| bands | 77%, not run | |
+| ladder | 76%, 124% | 118%, 116% |
+| grid | 116%, 76% | |
+
+The first column was judged against the search's own figure, from a minute earlier, so it is noisier still. The old tuner's `capacity` was 6% under to 81% over what was then delivered, and over a quarter off in five of those nine runs.
+
+With the real protocols in virtual time, heavy state on six nodes at half load made no switch in ten minutes of heavy-tailed pauses, in the one seed that was run.
+
+We meant to compare the tuner with a frozen plan under slow nodes that move. But a paused plan is placed again without a node that crawls, so it made as many switches as the tuner, and is no control.
+For the same reason some of the search's plans with a slowed node were not quite frozen.
