@@ -53,13 +53,19 @@ A block that repair moves can escape one survey, so it takes two. A wrong findin
 - After a power cut all nodes are in doubt, so every frame looked as if it had been dealt to a lost node, and a running source lost eight frames that it still had.
   Unreported frames are now given up only if something known is missing too, or two hosts are down.
 - The frames beyond a dead source's last block had no bound where every frame went to a lost node, and the leader filled 80 GB listing them. They now end after 256.
+- A block that was stored out of order and then lost stopped the run without a word. The surveys ended before the blocks ahead of it were stored, and a renewal made its source forget it.
+  Surveys now go on while they find gaps, and the source remembers. One drawn seed showed it, and no test stages it.
 
 ## What was measured
 
 On real processes, six hosts with two gateways lost a home and a worker with their disks, under `--give-up-after 2`. Output was back 0.4 s and 0.5 s after the time was up, and exact outside the withheld tokens.
-That is two runs, on a busy machine.
+That is two runs with each kind of credential, on a busy machine.
 
 Twelve rules were undone in turn, and the simulator caught ten. The renaming of snapshots and the bound for a dead node's tasks are held only by unit tests.
+
+Drawn faults beside a double loss are not yet a test, since 8 of 430 seeds failed. In five, a successor found fewer tokens than its dead predecessor had had acknowledged.
+Two had a stream that was longer than what was sent, and one was a panic of the reference after state had restarted. In a later sweep, after four lost disks, such a successor gave a token other bytes.
+The leader's record of an earlier adoption showed those tokens, so giving up as far as that record reaches is the next step.
 
 ## Not done
 

@@ -139,6 +139,9 @@ impl Writer {
         (self.begun, self.cursor, self.checked) = (old.begun, old.cursor, old.checked);
         (self.open, self.sealed, self.released) = (old.open, old.sealed, old.released);
         (self.replicated, self.has_adopted) = (self.replicated.max(old.replicated), true);
+        // These have lost both copies since they were stored. The leader can give up only what counts as acknowledged.
+        let lost = old.replicated_beyond.into_iter().filter(|(frame, _)| !self.found.contains_key(frame));
+        self.replicated_beyond.extend(lost);
         for frame in old.copies.frames() {
             let bytes = old.copies.tokens(frame).expect("it was just listed");
             let found_len = self.found.get(&frame).map_or(0, |finding| finding.len);

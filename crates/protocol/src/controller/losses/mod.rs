@@ -67,7 +67,9 @@ impl LossWatch {
         let suspects = self.troubled.iter().filter(|&(&node, _)| is_suspect(node));
         let may_have_lost = !view.can_spare(roster.in_doubt())
             || suspects.clone().any(|(&node, _)| has_unreadable_copies(seen, node));
+        // A gap may be a block that was stored out of order. It shows as missing only once those before it are stored.
         let is_settled = self.confirmed.roster == roster.changed
+            && self.confirmed.gaps.is_empty()
             && self.latest.as_ref().is_some_and(|it| it.is_clear() && it.began >= self.since);
         let mut names = if is_settled && !may_have_lost { Vec::new() } else { view.losses.suspects.clone() };
         for (&node, &since) in suspects.filter(|_| may_have_lost) {
