@@ -99,7 +99,8 @@ def test_a_running_source_keeps_its_buffer_while_nodes_that_were_given_up_are_aw
     for name in gone:
         subprocess.run(bed.command("forget", name, "--accept-loss"), check=True, timeout=SECONDS)
     if not feeding.ends_within(3):
-        assert "given up" in str(bed.waiting_for())
+        reasons = [it for it in bed.waiting_for() if "given up" in it or "input that was lost with" in it]
+        assert any(name in reason for name in gone for reason in reasons), bed.waiting_for()
     for name in gone:
         bed.spawn(name, bed.processes[name].args)
     reader = Reader(cluster, expected=tokens)
