@@ -26,9 +26,9 @@ All are from the simulator. The rules were measured together, and not one by one
 | A source does so | 0 of 160 | 0 of 160 |
 | Switches at 115% load, 48 seeds | not run | 0 of 1,200 undone |
 | A plan that overloads the links of 24 model nodes | gaps of 421 to 558 ms | 320 to 569 ms |
-| 2,000 fresh seeds without faults, from 68,000,000 | not run | no stall; 5,675 kept, none undone |
+| 2,000 fresh seeds without faults, from 69,000,000 | not run | no stall; 5,726 kept, none undone |
 
-The second row shows that the simulator did not reproduce the case of 200 machines, so that is inferred. The first row was measured before the rule on delay was added. The third and the last were before the undo's wait.
+The second row shows that the simulator did not reproduce the case of 200 machines, so that is inferred. The first row was measured before the rule on delay was added. The third was before the undo's wait, and with a wider margin for an old plan whose nodes are all at work.
 
 ## What failed
 
