@@ -1,7 +1,7 @@
 # A weak machine only sends
 
 **A block now goes to its worker with its home's receipt or with a request to relay it, and a slow machine whose source trails is left to send each byte once.**
-That cures a weak machine in the model, and more than halves its delay in the lab. It did not cure 200 machines, where the weakest cannot even send.
+That cures a weak machine in the model. **In the lab, earlier builds halved its delay, but the last did not,** and it delivers less under overload. It did not cure 200 machines, where the weakest cannot even send.
 
 ## The problem
 
@@ -44,6 +44,10 @@ The lab ran development builds on a machine whose load was 40 to 100. Each figur
 | and 3, and only with no frame on its way | 1.22 | | 1.86, 2.05, **2.53** |
 | at once, but only if its cores are slow | 1.36 | 0.56 | 1.42, **6.13** |
 | all of those conditions, and a window of 0.5 s | 1.17 | | 0.90, 1.15 |
+| as it is now, with the other changes of that half hour (cb62123b) | **2.84, 6.20, 6.44** | 0.59, 0.59, 0.67 | 0.88, 0.90, 1.05 |
+
+The last row's weak machines were not traced. Since the row above, 5f7e8921 was taken out, and a node with no time for a frame came to count as slow. The quota is also close to what a source needs,
+which varies with the machine's load, and the first row was not run again beside it. `twice` delivered 180 MB/s with that build, and 203 with the first row's, in one run each.
 
 ## What failed
 
