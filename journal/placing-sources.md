@@ -38,6 +38,8 @@ The figures are the longest backlog in the fluid model of `supply/tests.rs`, whe
 | four late reports, then the most relief | 2.9 s, 148 moves | Mildly weak hosts used up the idle places. |
 | a cumulative sum of the excess, and the least relief that covers the growth of lateness | 1.05 s, 92 moves | Kept. The two were not measured apart. |
 | also demand room to clear the backlog in 3 s | 2.3 s | It wasted idle places again. Never committed. |
+| shed 1.25 or 1.5 times the growth | 2.4 or 2.3 s | The same waste. Never committed. |
+| shed everything while an eighth of the suppliers are idle and fit | the same | Kept. On 12 machines in the scale model, with two idle, a trade that was only just enough left a delay of 3.0 s. |
 | a calm host may take a third more, from one that is over 0.6 s late | the same | Kept. With more weak hosts than idle ones, p90 fell from 2.3 to 1.5 s, and the worst from 6.4 to 3.2. |
 
 ## Mistakes

@@ -24,6 +24,9 @@ const MOVE_TIMEOUT: Duration = ms(5000);
 const MAX_DOUBLINGS: u32 = 4;
 /// A host that was late, or failed to take a slice, takes no load from others for this long. Once relieved it looks calm.
 const SHUNNING: Duration = MOVE_TIMEOUT.saturating_mul(2);
+/// A supplier that trades keeps its backlog, which can make its next slice late too. So it sheds all its load unless
+/// idle suppliers are scarce: there is only one, or less than one for so many suppliers.
+const SUPPLIERS_PER_IDLE: usize = 8;
 /// Once a supplier is late by so many times the tolerance, another may be given a third more than is known to be bearable.
 const SEVERE: u32 = 4;
 /// No slice moves to a host whose fitness is below this part of the median.
@@ -196,8 +199,7 @@ impl Spell {
 
     /// The part of its load that the supplier fails to carry.
     fn shortfall(&self) -> f64 {
-        let growth = self.last.1.saturating_sub(self.first.1).div_duration_f64(self.last.0 - self.first.0);
-        growth.min(1.0)
+        self.last.1.saturating_sub(self.first.1).div_duration_f64(self.last.0 - self.first.0)
     }
 }
 
@@ -407,18 +409,22 @@ impl Policy {
         let is_severe = spell.last.1 >= SEVERE * self.tolerance();
         let max_load =
             if is_severe { max_load.max((max_load * 4 / 3).min(2 * load(late))) } else { max_load };
+        let fit = punctual.filter(|(_, it)| it.reading.is_ready && !self.is_weak(it));
+        let idle = fit.clone().filter(|(_, it)| load(it) == 0).count();
+        let is_scarce = idle <= 1 || idle * SUPPLIERS_PER_IDLE < self.suppliers.len();
+        let enough = if is_scarce { spell.shortfall().min(1.0) } else { 1.0 };
         let mut options = Vec::new();
-        for (&to, other) in punctual.filter(|(_, it)| it.reading.is_ready && !self.is_weak(it)) {
+        for (&to, other) in fit {
             let in_return = other.slices().filter(|&it| late.reading.is_ready && ground.reaches(from, it));
             for back in in_return.map(Some).chain([None]) {
                 for slice in late.slices().filter(|&slice| ground.reaches(to, slice)) {
                     let shed = ground.width(slice).saturating_sub(back.map_or(0, |it| ground.width(it)));
                     if shed > 0 && load(other) + shed <= max_load {
-                        // It should shed enough and no more, since idle suppliers are scarce and the weakest need them.
+                        // It should shed enough and no more, since the weakest hosts need the idle suppliers.
                         let relief = shed as f64 / load(late) as f64;
                         let burden = (load(other) + shed) as f64 / load(late) as f64;
                         let merit = self.fitness(other) - excess(other) - relief - burden;
-                        options.push((relief >= spell.shortfall(), merit, slice, to, back));
+                        options.push((relief >= enough, merit, slice, to, back));
                     }
                 }
             }
