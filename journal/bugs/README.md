@@ -10,6 +10,9 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
+| [A261](A261-unheard-acknowledgements-are-written-over.md) | A successor writes over acknowledged tokens that the leader never heard of |  | [lost.rs](../../crates/sim/tests/main/lost.rs) | Frames that an adoption found are now given up. Nothing tells of the others |
+| [A262](A262-given-up-frames-lengthen-a-stream.md) | Frames that are given up can lengthen a stream |  | [lost.rs](../../crates/sim/tests/main/lost.rs) | No fix was tried |
+| [C263](C263-the-reference-panics-after-a-loss.md) | The reference panics on some amended runs that lost input |  | [lost.rs](../../crates/sim/tests/main/lost.rs) | No fix was tried |
 | [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside one with a damaged database |  | [test_etcd_members.py](../../tests/control/test_etcd_members.py) | A damaged log is mended. To start without a member whose etcd had failed lost a commit |
 | [C115](C115-up-with-an-old-disk-after-a-rejoin.md) | `retune up --etcd` does not come up with an old disk just after another member has rejoined |  | [test_operating_old_etcd.py](../../checks/finds/operating/test_operating_old_etcd.py) | No fix was tried |
 | [C101](C101-a-client-that-missed-many-leaders.md) | A viewer or a Python `Cluster` that has missed about 300 leaders is refused |  | [test_absent_client.py](../../tests/control/test_absent_client.py) | No safe fix is known |

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use retune_sim::scenario::{Step, When};
-use retune_sim::{Absence, Fault, Return, Scenario, Target};
+use retune_sim::{Absence, Fault, Promise, Return, Scenario, Target, open_bug};
 
-use crate::holds;
+use crate::{breaks_only, holds};
 
 const GONE: Absence = Absence::Crashed(Return::Never);
 const REPLACED: Absence = Absence::Crashed(Return::Empty);
@@ -164,4 +164,59 @@ fn input_that_is_kept_only_for_dumps_stops_no_source() {
         scenario
     });
     assert!(tally.losses.only_kept_in_status > 0);
+}
+
+/// Two nodes are lost among drawn faults.
+fn drawn(seed: u64) -> Scenario {
+    let mut scenario = Scenario::draw(seed, Some(6 + seed as usize % 3));
+    if seed.is_multiple_of(3) {
+        scenario = scenario.with_changes();
+    }
+    scenario.programs.truncate(1);
+    scenario.is_calm = false;
+    scenario.faults.retain(|it| {
+        !matches!(it.1, Fault::RollBack | Fault::ForgetHolders { .. } | Fault::ForgetNextHolders(..))
+    });
+    let workload = &mut scenario.programs[0];
+    workload.give_up_after = (seed / 2).is_multiple_of(2).then(|| ms(2000));
+    let at = workload.duration() * (20 + (seed * 37 % 70) as u32) / 100;
+    let absences = [GONE, REPLACED, RETURNING[0], RETURNING[1], RETURNING[2], Absence::CutOffWithConsumers];
+    scenario.faults.push((When::After(at), lose(2, absences[seed as usize / 4 % 6])));
+    scenario
+}
+
+/// A successor adopts two frames and ends. They are read, and four disks are lost before the next one begins.
+#[test]
+fn frames_that_only_an_adoption_tells_of_are_given_up_and_get_no_other_bytes() {
+    assert!(holds(100..101, drawn).losses.given_up > 0);
+}
+
+#[test]
+fn a_successor_does_not_write_over_tokens_that_were_acknowledged_while_no_controller_ran() {
+    let sweep = breaks_only(Promise::TwoCopies, 0..8, |seed| {
+        let other_bytes = Fault::RestartSource { feed: 0, contradicts: true, zombie: None };
+        script(
+            seed,
+            &[(2000, Fault::ControllersDown(ms(3000))), (3000, lose(2, REPLACED)), (3000, other_bytes)],
+        )
+    });
+    open_bug("A261", || assert!(sweep.failures.is_empty()));
+}
+
+#[test]
+fn frames_that_are_given_up_do_not_lengthen_the_stream() {
+    let sweep = breaks_only(Promise::ExactOutput, 112..128, |seed| {
+        let restart = Fault::RestartSource { feed: 0, contradicts: false, zombie: None };
+        let (at, unheard) = (500 + 50 * (seed / 8), Fault::Unheard(Target::Source(0), ms(1000)));
+        let mut scenario = script(seed, &[(at - 400, unheard), (at, lose(3, GONE)), (at, restart)]);
+        scenario.programs[0].lengthen(12, ms(80));
+        scenario
+    });
+    open_bug("A262", || assert!(sweep.failures.is_empty()));
+}
+
+#[test]
+fn the_reference_follows_an_amended_run_through_a_loss() {
+    let sweep = breaks_only(Promise::Conduct, 0..3, |case| drawn([219, 264, 465][case as usize]));
+    open_bug("C263", || assert!(sweep.failures.is_empty()));
 }

@@ -7,7 +7,7 @@
 
 mod survey;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use retune_compiler::NodeId;
 use retune_graph::Position;
@@ -165,9 +165,9 @@ impl LossWatch {
         // After a power cut that one machine does not survive, all are in doubt, but the others still have everything.
         let down = view.roster.in_doubt().filter(|&node| !view.roster.is_alive(node));
         let has_lost_a_pair = !self.confirmed.missing.is_empty() || !view.can_spare(down);
-        let sources = (0..self.confirmed.reach.len()).filter(|_| has_lost_a_pair);
-        let unknown = sources.flat_map(|source| {
-            self.possibly_acknowledged(seen, deals, source).into_iter().map(move |frame| (source, frame))
+        let unknown = (0..self.confirmed.reach.len()).flat_map(|source| {
+            let frames = self.possibly_acknowledged(seen, deals, source, has_lost_a_pair);
+            frames.into_iter().map(move |frame| (source, frame))
         });
         let unknown =
             unknown.filter(|&(source, frame)| frame >= needed && !view.losses.is_given_up(source, frame));
@@ -187,8 +187,15 @@ impl LossWatch {
     }
 
     /// The frames that a source which has gone may have had acknowledged by the lost nodes, without saying so. Their
-    /// outputs may have been read, so its successor must not give them other samples.
-    fn possibly_acknowledged(&self, seen: Observed, deals: &DealLog, source: SourceId) -> Vec<u64> {
+    /// outputs may have been read, so its successor must not give them other samples. Unless a pair is lost, they are
+    /// only those that the last recovery scan found.
+    fn possibly_acknowledged(
+        &self,
+        seen: Observed,
+        deals: &DealLog,
+        source: SourceId,
+        has_lost_a_pair: bool,
+    ) -> Vec<u64> {
         let (run, view) = (seen.running(), seen.view());
         let (entry, reach) = (&view.sources[source], self.confirmed.reach[source]);
         let is_heard = seen.clients().any(|it| matches!(it, ClientReport::Source(it) if it.source == source));
@@ -210,7 +217,13 @@ impl LossWatch {
             !tokens.is_empty() && tokens.start < run.bounds.ends[entry.input]
         };
         let tail = (reach..).take(MAX_UNREPORTED_FRAMES).take_while(went_to_a_lost_node);
-        gaps.chain(tail).filter(is_in_stream).collect()
+        let start = |frame: u64| frame_tokens(&run.graph, entry.input, frame).start;
+        let scanned = (reach..).take_while(|&frame| start(frame) < entry.adoptions.reach());
+        let was_found = |&frame: &u64| entry.adoptions.found_until(start(frame)) > start(frame);
+        let gaps = Vec::from_iter(gaps);
+        let found = gaps.iter().copied().chain(scanned).filter(was_found);
+        let guessed = gaps.iter().copied().chain(tail).filter(|_| has_lost_a_pair);
+        BTreeSet::from_iter(found.chain(guessed).filter(is_in_stream)).into_iter().collect()
     }
 
     /// For `status`.
