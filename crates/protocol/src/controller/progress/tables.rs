@@ -94,6 +94,10 @@ pub fn make_room(
 /// Refuses a version of a table that would act on no firing from this position on.
 pub fn check_is_live(seen: Observed, table: usize, from: Position) -> Result<(), RequestError> {
     let graph = &seen.current(None)?.graph;
+    // A guest's tables are staged before the guest is added.
+    if table >= graph.tables.len() {
+        return Err(format!("the running program has no table {table}").into());
+    }
     let fires = |stage: &StageId| {
         graph[*stage].life.removal.is_none_or(|it| graph.first_firing_from(*stage, from) < it.count)
     };
