@@ -21,6 +21,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [`fft` and `ifft`](fft.md): the filter bank's butterflies in four-step order, which changes no bit.
 - [Calibration that knows when it does not know](knowing-the-gains.md): one test for each antenna, two skies that look alike, and the delays.
 - [Real hardware's inputs](hardware-inputs.md): declared bands, sources of rectangles, packed samples, and spectra in any order.
+- [Sources that move, on 200 machines](moving-sources-at-scale.md): three sets of runs, a storm of takeovers and its cure, and what still holds delay over 2 s.
 - [Reprocessing](reprocessing.md): many recordings in one command, sorted by their headers, with files that are whole or absent.
 - [The schedule](the-schedule.md): scans as labelled versions of tables, so that a dead scheduler mislabels nothing; calibration scans, and UVH5.
 - [The signal's health](signal-levels.md): each feed's power and clipping, from a fixed amount of samples a second.

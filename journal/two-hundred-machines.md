@@ -207,3 +207,5 @@ Six small machines first try the scripts for a few minutes. Stolen cores, and tu
 3. Of the 0.7 cores that the tunnel and the kernel take, how much goes to small packets?
 4. Are sound plans kept at that size, and does a switch behind 2 TB stall?
 5. While one slice is late, takeovers rise sevenfold and load every link. Do readers cause that by hedging, and is the delay lower if they do not? The model does not show it.
+
+[Sources that move](moving-sources-at-scale.md) has the answers, and [the cost of a block](block-cost.md) that of the third.
