@@ -53,7 +53,7 @@ These runs of 36d7247c had no trace, and every output matched a run in one proce
 | calm, five switches | 18 | 36 | 0.86, 1.67 s | 21 | All were kept. Stalls of 617, 488, 575, 1,007 and 438 ms; 507 with no switch. |
 | calm, one switch behind 1.9 TB | 18 | 145 | | 288 | A stall of 2.1 s. 123 GB was acknowledged too late. |
 
-On an unchecked ladder of 12 s steps, c374c22e's worst delays were 1.7, 2.0, 1.8 and 4.0 s at 11, 14, 17 and 20 GB/s.
+On an unchecked ladder of 12 s steps, c374c22e's worst delays were 1.4, 1.8, 2.0 and 4.0 s at 11, 14, 17 and 20 GB/s.
 The probe at the product's cost had a p99 of 1.73, 2.06 and 1.82 s at 26, 30 and 34 GB/s, with 20 blocks too late at 30. At its own cost it had 1.76 s at 40.
 
 At 22 GB/s a machine spent 0.51 cores computing, 0.20 in the node's loop, 0.04 writing, 0.23 in the source and 0.9 in the tunnel and the kernel. Nodes took 7.1 core-seconds a GB and clients 2.1, where c374c22e's took 8.6 and 3.2.
