@@ -83,7 +83,11 @@ def late_home(t: Trial) -> None:
     """While a home or its source is late, all nodes are frozen, and must have each acknowledged block on two hosts."""
     one, checked = [begin_at_home(t, 113)], 0
     faults = [("stuttering", one), ("paused", one), ("bad_disk", one, "hung"), ("stuttering", ["source0"])]
-    faults += [("slow", ["source0"], t.nodes, 3000), ("cut", one, t.nodes[1:]), ("lossy", ["source0"], t.nodes[1:3])]
+    faults += [
+        ("slow", ["source0"], t.nodes, 3000),
+        ("cut", one, t.nodes[1:]),
+        ("lossy", ["source0"], t.nodes[1:3]),
+    ]
     for fault in t.dice.sample(faults, len(faults)):
         with t.fault("killed", t.readers):
             first = int(t.board["sent0"]) // model.FRAME + 1
@@ -94,7 +98,9 @@ def late_home(t: Trial) -> None:
                     frames = range(first, int(t.board["acked0"]) // model.FRAME)
                     held = {node: holds(t, node, frames) for node in t.nodes}
         hosts = sum(np.any([held[node] for node in host_of(t, it)], 0) for it in t.nodes[: t.settings.hosts])
-        t.expect([107, 112], (hosts >= 2).all(), f"each acknowledged block is on two hosts under {fault}: {hosts}")
+        t.expect(
+            [107, 112], (hosts >= 2).all(), f"each acknowledged block is on two hosts under {fault}: {hosts}"
+        )
         t.count("blocks found twice", checked := checked + len(frames))
         t.expect([12, 113], takes_input(t) and eventually(lambda: t.delay() < 2, 30), "output catches up")
     t.finish([12, 113])

@@ -62,13 +62,17 @@ def double_loss(t: ChainTrial) -> None:
         for node in home, worker:
             t.for_good("lost_disk", [node])
     t.expect(PROMISES, eventually(lambda: t.output() > sent, 40), "output passes the loss with no person")
-    files = [(t.machine.data / node / "blocks").read_bytes() for node in t.nodes if node not in (home, worker)]
+    files = [
+        (t.machine.data / node / "blocks").read_bytes() for node in t.nodes if node not in (home, worker)
+    ]
     is_lost = lost_tokens(given_up(t), "antennas", 2 * sent, ANTENNAS)
     for heap, half in np.argwhere(is_lost[::HEAP, ::4]):
         mark = voltages(heap, False)[-4:, 4 * half : 4 * half + 4].tobytes()
         t.expect(PROMISES, not any(mark in it for it in files), f"no node has heap {heap} of half {half}")
     mark = voltages(sent // HEAP, False)[-4:, :4].tobytes()
-    assert is_lost[sent].any() or any(mark in it for it in files), "the search cannot find a heap that is stored"
+    assert is_lost[sent].any() or any(mark in it for it in files), (
+        "the search cannot find a heap that is stored"
+    )
     t.catches_up()
     time.sleep(3)
     t.board["end"] = end = int(t.board["sent0"]) + 50 * HEAP
@@ -101,7 +105,9 @@ class ChainLossJudge(ChainJudge):
                 is_exact = e.data[~marked].tobytes() == right[e.first : position][~marked].tobytes()
                 self.rule(PROMISES, is_exact, f"{name} differs from the reference after token {e.first}", e)
                 needless = e.first + np.flatnonzero(marked & ~reads_lost[e.first : position])
-                self.rule(PROMISES, not len(needless), f"{name} lacks {needless}, which read no lost input", e)
+                self.rule(
+                    PROMISES, not len(needless), f"{name} lacks {needless}, which read no lost input", e
+                )
                 self.counts[f"{name} withheld"] = self.counts.get(f"{name} withheld", 0) + int(marked.sum())
             self.rule([29], position == len(right), f"{name} ended at {position} in place of {len(right)}")
             self.counts[f"{name} compared"] = position
@@ -112,7 +118,9 @@ class ChainLossJudge(ChainJudge):
         beams = [e for e in self.events["got"] if e.name == "beams"]
         back = next(e for e in beams if (e.first + len(e.data)) * per_token > struck.sent)
         late = back.time - struck.time - self.settings.give_up_after
-        self.rule([37], late <= SECONDS_TO_RESUME, f"output was back {late:.1f} s after its time was up", back)
+        self.rule(
+            [37], late <= SECONDS_TO_RESUME, f"output was back {late:.1f} s after its time was up", back
+        )
         self.counts["worst wait beyond the setting, ms"] = int(1000 * late)
 
 
@@ -136,7 +144,9 @@ def given_up_input(t: Trial) -> None:
     begin_at_home(t)
     t.operate(*["switches"] * t.settings.switches)
     recording = t.folder / "loop.npy"
-    t.machine.start("file", [*t.machine.retune, "read", "loop", "--to", recording, "--subscription", "loop_file"])
+    t.machine.start(
+        "file", [*t.machine.retune, "read", "loop", "--to", recording, "--subscription", "loop_file"]
+    )
     for is_last in False, True:
         t.expect([17], eventually(t.is_all_clear, 40), "repair ends within 40 s")
         time.sleep(t.dice.uniform(1, 3))
@@ -206,19 +216,29 @@ class LossJudge(Judge):
         reads_lost = {"who": is_lost.any(1), "plain": sums, "loop": np.maximum.accumulate(sums)}
         for e in self.events["got"]:
             data, marked = np.repeat(e.data, np.diff([*e.rows, e.end - e.first]), axis=0), is_withheld(e)
-            touched = np.arange(e.first, e.end) >= (np.inf if e.through_state_from is None else e.through_state_from)
+            touched = np.arange(e.first, e.end) >= (
+                np.inf if e.through_state_from is None else e.through_state_from
+            )
             right = real[e.output][e.first : e.end, e.part].copy()
             if touched.any():
                 self.rule(PROMISES, e.output == "loop", f"{e.output} has no state, and is marked so", e)
                 right[touched] = zeroed[e.first : e.end, e.part][touched]
             judged = ~marked & ~(touched & bool(restarts))
             wrong = e.first + np.flatnonzero((data != right).any(1) & judged)
-            self.rule(PROMISES, not len(wrong), f"{e.name} got {len(wrong)} wrong tokens, from {wrong[:1]}", e)
+            self.rule(
+                PROMISES, not len(wrong), f"{e.name} got {len(wrong)} wrong tokens, from {wrong[:1]}", e
+            )
             needless = e.first + np.flatnonzero(marked & ~reads_lost[e.output][e.first : e.end])
             is_needed = not len(needless) or restarts and e.output == "loop"
             self.rule(PROMISES, is_needed, f"{e.name} lacks {len(needless)} tokens from {needless[:1]}", e)
-            for what, tokens in ("compared", judged), ("withheld", marked), ("through state", touched & judged):
-                self.counts[f"{e.output} {what}"] = self.counts.get(f"{e.output} {what}", 0) + int(tokens.sum())
+            for what, tokens in (
+                ("compared", judged),
+                ("withheld", marked),
+                ("through state", touched & judged),
+            ):
+                self.counts[f"{e.output} {what}"] = self.counts.get(f"{e.output} {what}", 0) + int(
+                    tokens.sum()
+                )
         self.counts |= {"losses": len(losses), "restarts of state": len(restarts)}
         self.counts["lost blocks"] = int(is_lost[:: model.FRAME].sum())
 

@@ -20,7 +20,9 @@ def turns(t: ArrayTrial) -> None:
     time.sleep(3)
     while time.monotonic() < until and t.catches_up():
         pair = t.dice.choice(PAIRS)
-        if not t.expect([81], eventually(lambda it=pair: sum(map(t.is_active, it)) == 1, 20), "one is active"):
+        if not t.expect(
+            [81], eventually(lambda it=pair: sum(map(t.is_active, it)) == 1, 20), "one is active"
+        ):
             break
         new, old = sorted(pair, key=t.is_active)
         victim = t.dice.choice([old, old, new, new, *t.nodes[:2], t.leader()])
@@ -62,7 +64,15 @@ def moving_slice(t: Trial, index: int) -> Iterator[list[str]]:
         yield [old, *new]
 
 
-@scene(**HOMES | {"homes": 2, "etcd": [True, False]}, suppliers=5, nodes=5, lanes=32, rate=10, disk=256, seconds=75)
+@scene(
+    **HOMES | {"homes": 2, "etcd": [True, False]},
+    suppliers=5,
+    nodes=5,
+    lanes=32,
+    rate=10,
+    disk=256,
+    seconds=75,
+)
 def suppliers(t: Trial) -> None:
     """A supplier falls behind, and a fault strikes as its slice moves. At times nobody reads, and a disk is lost."""
     until, found = time.monotonic() + t.settings.seconds, 0
