@@ -4,6 +4,7 @@ import os
 import signal
 import threading
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -28,6 +29,12 @@ def test_send_obeys_its_timeout_after_a_killed_feed(bed):
     assert sending.ends_within(20), "send(timeout=1) has neither returned nor raised in 20 s"
 
 
+def is_stopped(process):
+    """A signal stops the other threads only once one of them has had a core on which to take it."""
+    stats = Path(f"/proc/{process.pid}/task").glob("*/stat")
+    return all(stat.read_text().rsplit(") ")[-1][0] == "T" for stat in stats)
+
+
 def go_on_after_ctrl_c(bed, call):
     """etcd stands still for about a second. Meanwhile Ctrl-C interrupts `call`, and the user sends more."""
     cluster = bed.start(3, etcd=True)
@@ -36,6 +43,7 @@ def go_on_after_ctrl_c(bed, call):
     source.send(ones(100)), source.flush()
     signal.signal(signal.SIGINT, signal.default_int_handler)
     bed.signal(["etcd"], signal.SIGSTOP)
+    require(eventually(lambda: is_stopped(bed.processes["etcd"]), 10), "etcd to stand still")
     threading.Timer(0.5, os.kill, [os.getpid(), signal.SIGINT]).start()
     threading.Timer(1, bed.signal, [["etcd"], signal.SIGCONT]).start()
     with pytest.raises(KeyboardInterrupt):
