@@ -21,7 +21,7 @@ sys.path.insert(0, str(ROOT / "tests/kit"))
 from array_site import ANTENNAS, CHANNELS, Site, wait_for  # noqa: E402
 
 ROUND_SECONDS, PERIODS = 20, 6
-GUEST = ROOT / "checks/promises/guest.toml"
+GUEST = ROOT / "bench/beam-guest.toml"
 LAYOUTS = ["dealt", "corner-turn"]
 
 

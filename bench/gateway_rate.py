@@ -22,6 +22,8 @@ import spead2.send
 from gateway import Gateway, Site, immediates, kernel_drops
 
 HEADER_BYTES, UDP_SEGMENT, FRAME, CHECKED_EVERY = 64, 103, 65536, 4096
+BURST_SECONDS = 0.002
+"""A sender that is late sends so much at once."""
 PROGRAM = """
 frame = {frame}
 parameters = {{sample_rate = {sample_rate}}}
@@ -67,12 +69,12 @@ def send(
         sender.connect(address)
         sender.send(descriptors(payload))
         sender.setsockopt(socket.SOL_UDP, UDP_SEGMENT, packets.itemsize)
-        last = 0.0
+        due = 0.0
         for index in range(rounds):
-            # After a pause it catches up at a tenth over its rate.
-            due = max(began + index * interval, last + interval / 1.1)
-            while (last := time.monotonic()) < due:
-                pass
+            now = time.monotonic()
+            due = max(began + index * interval, due + interval / options.catch_up, now - BURST_SECONDS)
+            if due > now:
+                time.sleep(due - now)
             firsts[:] = index % 16
             for message in messages:
                 sender.send(message)
@@ -149,6 +151,10 @@ def measure(options: argparse.Namespace, megabytes: float, site: Site) -> dict[s
         "dropped by the kernel": dropped,
         **{name: counts[name] for name in ("late", "early", "overflowed", "unsaved") if counts[name]},
         "cores": {name: round(count / ticks, 2) for name, count in spent.most_common()},
+        "core-seconds a GB offered": {
+            name: round(count / ticks / (rounds * round_bytes / seconds / 1e9), 3)
+            for name, count in spent.most_common()
+        },
     }
 
 
@@ -166,6 +172,7 @@ def main() -> None:
     parser.add_argument(
         "--single", action="store_true", help="send packets one by one, so that none are coalesced"
     )
+    parser.add_argument("--catch-up", type=float, default=1.1, help="a late sender's multiple of its rate")
     parser.add_argument("--senders", type=int, default=4, help="processes")
     parser.add_argument("--cores", type=int, default=10, help="the gateway's")
     parser.add_argument("--nodes", type=int, default=12)

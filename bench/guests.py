@@ -17,7 +17,7 @@ sys.path.insert(0, str(ROOT / "tests/kit"))
 from array_site import Site, wait_for  # noqa: E402
 
 FRAME_BYTES, OUTPUT_BYTES, SECONDS = 64 << 20, 1 << 20, 6
-GUESTS = {"voltages": ROOT / "programs/bursts.toml", "beams": ROOT / "checks/promises/guest.toml"}
+GUESTS = {"voltages": ROOT / "programs/bursts.toml", "beams": ROOT / "bench/beam-guest.toml"}
 SIZES = {"voltages": "", "beams": "-D beams=256 -D channels=1024"}
 
 

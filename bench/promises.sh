@@ -25,7 +25,6 @@ kill                70%dealt   faults/kill
 kill-search         70%dealt   faults/kill-search
 kill-at-95          95%dealt   faults/kill
 hedging             70%dealt   faults/hedging
-no-hedging          70%dealt   faults/hedging --no-hedging
 second-node         20%dealt   faults/second-node
 both-copies         30%dealt   faults/both-copies
 no-controllers     150MB/s     faults/no-controllers
@@ -40,7 +39,7 @@ control             40%dealt   faults/control
 clients             40%dealt   faults/clients
 "
 # These are only for comparison, so what they miss does not count.
-controls=" no-hedging kill-at-95 "
+controls=" kill-at-95 "
 
 bench() {
   local name=$1 rate=$2 scenario=$3

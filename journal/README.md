@@ -21,7 +21,9 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [`fft` and `ifft`](fft.md): the filter bank's butterflies in four-step order, which changes no bit.
 - [Calibration that knows when it does not know](knowing-the-gains.md): one test for each antenna, two skies that look alike, and the delays.
 - [Real hardware's inputs](hardware-inputs.md): declared bands, sources of rectangles, packed samples, and spectra in any order.
+- [The last runs on 200 machines](last-runs-on-200.md): 19 GB/s sustained, faults, switches, a backlog of 2 TB, and machines of 8 cores.
 - [Sources that move, on 200 machines](moving-sources-at-scale.md): three sets of runs, a storm of takeovers and its cure, and what still holds delay over 2 s.
+- [Taking a slice over behind a backlog](takeover-behind-a-backlog.md): a scan that leaves out what is acknowledged, and asking the nodes before a supplier is fenced.
 - [Reprocessing](reprocessing.md): many recordings in one command, sorted by their headers, with files that are whole or absent.
 - [The schedule](the-schedule.md): scans as labelled versions of tables, so that a dead scheduler mislabels nothing; calibration scans, and UVH5.
 - [The signal's health](signal-levels.md): each feed's power and clipping, from a fixed amount of samples a second.
@@ -49,13 +51,16 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 
 - [One content for ever](one-content-for-ever.md): how a restarted source is kept from contradicting what was acknowledged.
 - [A run outlives lost input](lost-input.md): zeros inside and withheld tokens outside, so that no name gets a second value.
+- [Unproven ends](unproven-ends.md): what a successor may write when its source was lost with two disks, and why some outputs can only be declared void.
 - [Forgotten nodes](forgotten-nodes.md): why forgetting a node does not let a source write without it, and what the waiver risks.
 - [Going on without a whole host](lost-hosts.md): a committed rule demands two hosts, so a restarted source can do without one.
 - [Two hosts](two-hosts.md): why no timer waives that rule, and how room is counted by host.
+- [Late blocks](late-blocks.md): what the tail of delay on 200 machines is made of, and six cures that did not carry over from the model.
 - [Moving a slice](moving-a-slice.md): how the turn to write passes between running sources and gateways, with no scan.
 - [Placing sources](placing-sources.md): a slice moves to a calmer host when its source stays late.
 - [Small hosts](small-hosts.md): one rule for which hosts serve, in place of a check at each join.
 - [The block store](block-store.md): direct I/O from recycled buffers, with one sync for each group of blocks.
+- [Several drives](several-drives.md): a whole store on each drive of a node, which write their shares of a batch in step.
 - [Headroom on a full disk](headroom.md): restored copies leave room for snapshots and the oldest input, or the floor could never rise.
 - [A failed read frees nothing](read-errors.md): an unreadable block is kept and read again, because the fault may pass.
 - [The limit of ingress counts pages](small-blocks.md): a small block costs many times its length.
@@ -87,6 +92,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [Handover notes](handover-notes.md): how a gateway's refusals reach its successors with no controller, and why they are not in the blocks.
 - [Dropped packets](gateway-reading.md): a thread that only reads the socket, and why 2 GB/s is not reached yet.
 - [A faster gateway](a-faster-gateway.md): several packers, cheaper overload, and the one thread that stops it at 2 GB/s.
+- [A gateway that goes on under overload](gateway-threads.md): a decoder that reads only headers, several readers, and why neither it nor `feed` reaches 5 GB/s.
 - [Released input](released-input.md): bytes that can no longer be compared are never acknowledged.
 - [Filterbanks of eight bits](filterbank-bits.md): how the levels are fixed without holding output back.
 - [Files and labels](files-and-labels.md): which DADA keys are heeded or refused, a guest's labels, and reading transposed arrays.
@@ -98,6 +104,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [A reader that was away](trailing-reader.md): its output is kept on disk, and recalled across switches.
 - [Commit, guard, undo](guard.md): a plan takes over at once, the old one makes any output that is late, and a bad one is undone.
 - [Help counts only if it was needed](needed-help.md): the old plan is the control of a paired trial.
+- [What a switch adds to a gap](what-a-switch-adds.md): the guard doubled the slowest node's work behind a backlog, and three smaller causes.
 - [Rehearsals](rehearsal.md), superseded: a plan ran as a shadow before it took over.
 - [One gate for unproven plans](switch-gate.md), superseded: what a rehearsal could not show was judged by the plan's bytes and by probes of the links.
 - [The switch](switch.md): nothing is held back, and the old plan serves until the new one answers.
@@ -127,6 +134,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [Slow nodes](slow-nodes.md): links are tested, a node that crawls is treated as dead, and a plan that cannot carry the load is left at once.
 - [Detours to the leader](detours.md): a node or a standby controller carries the link of a client that cannot reach the leader.
 - [Measured stages, and trials](tuner-trials.md): a cluster that falls behind tries plans, for as long as the model keeps being wrong.
+- [A check of the tuner](tuner-check.md): on twelve programs, what misled it about nodes and slices, and why slow owners now hand their state over.
 - [The tuner against frozen plans](tuner-phases.md): what held it back when conditions changed, and how the control is searched for.
 - [Full links](full-links.md): every cure for a straggler took a full link for one, and answered with more traffic.
 
@@ -162,6 +170,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [Checking the promises from outside](promise-check.md): a second check, written from the documents alone.
 - [Attacking each right](rights-check.md): half an hour under each, eight bugs fixed, and two left.
 - [Tests that must not fail by chance](tests-and-chance.md): what that cost in strictness, and what was won back.
+- [One path at every size](one-path-at-every-size.md): six forks at 64 nodes were taken out, and put back.
 - [A test command of twenty minutes](quick-ci.md): jobs side by side, and a witness that can count.
 - [Past runs](past-runs.md): every measured run of the main job, of switches and of many machines, the worse ones included.
 - [The caveats that weaken a promise](caveats.md): the bug that each became.
@@ -174,7 +183,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [One crossing on 200 machines](two-hundred-machines.md): 14 GB/s sustained under drift on the third set of machines, and where the delay goes.
 - [Where the time goes on 200 machines](where-the-time-goes.md): a few sources on weak machines set the rate and the delay.
 - [The tail of delay on 200 machines](tail-delay.md): lost packets and slow paths, and the hedges, windows and socket options that answer them.
-- [Switches on 1,000 machines](thousand-machines.md): a run that failed, then 2 GB/s through ten switches, moves of state and three faults.
+- [Switches on 1,000 machines](thousand-machines.md): a run that failed, then 2 GB/s through ten switches, moves of state and three faults, and the same with today's design on 500 machines.
 - [The order of reads](order-of-reads.md): why a backlog had gaps and its blocks were read twice, and how much of the disks it may fill.
 - [Against Apache Flink](flink.md): the same kernels and cores under another runtime.
 

@@ -1,6 +1,6 @@
 # The caveats that weaken a promise
 
-[The list of promises](../checks/promises/PROMISES.md) rules that some caveats of d8f0b98b count as bugs. This page says where each went. [The index of bugs](bugs/README.md) says which are still open.
+[The list of promises](../checks/outside/PROMISES.md) rules that some caveats of d8f0b98b count as bugs. This page says where each went. [The index of bugs](bugs/README.md) says which are still open.
 
 | caveats | bugs |
 |---|---|

@@ -4,6 +4,24 @@ How much of retune's speed is its own, and how much would any good stream runtim
 `bench/flink/run.sh` runs the standard chain on Flink 2.3.0 and on retune, in turn, on the same cores. It needs a JDK
 and about 75 GB of memory, and fetches the jars. It is no part of the tests.
 
+## Results with fa54d313
+
+**One pair of runs gives 1.41, and the goal is 2.** The machine was a Zen 3 as below, and [its host was busy](block-cost.md#every-aim-and-how-it-ended) in the first round and far more in the third.
+Flat out, retune carried 133 MB/s a core at 6.79 core-seconds a GB, and Flink with `slow-flush` 94 at 9.29. The kernels take about 4.6, so a runtime that cost nothing would carry 200 on each of 13 cores, which is 2.1 times.
+
+In the first and third rounds, retune's run flat out failed the benchmark's checks, and our script cut off which promise was broken. Of six more runs, five broke only the promise on stalls, [when the tuner tried a plan](block-cost.md#flat-out-on-twelve-nodes), and every output of all six was exact.
+
+| seconds, at 650, 611 and 650 MB/s | Flink | retune |
+|---|---|---|
+| median delay | 1.45, 0.90, 14.34 | 0.45, 0.46, 0.75 |
+| stall while nothing happens | 0.71, 0.62, 2.47 | 0.04, 0.03, 0.43 |
+| stall, a node leaves | 1.09, 1.41, 2.89 | 0.09, 0.27, 0.33 |
+| stall, it returns | 1.20, 1.31, 2.51 | 0.04, 0.06, 0.38 |
+| stall, a kill | 1.06, 1.90, 2.27 | 0.05, 0.09, 0.42 |
+| worst delay after the kill | 1.86, 2.38, 15.52 | 0.49, 0.56, 1.25 |
+
+All outputs of those runs were right.
+
 ## Results with the filter bank along time
 
 **The goal was twice Flink's rate, and we have 1.31 times.** This is debbeb6f, on a quiet 32-core AMD EPYC (Zen 3, without AVX-512). These two commands took turns three times:

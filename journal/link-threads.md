@@ -35,7 +35,7 @@ An earlier probe took 3.9 to 5.3 GB/s from a virtual disk with one writer, and n
 ## Not built
 
 A store still has one write in flight, in one file. No disk at hand could show a gain from more. Several drives for a node would need either a store on each, whose memos, headroom and witnesses must agree,
-or stripes with a record of which drive is which. The second is what the system's own RAID does.
+or stripes with a record of which drive is which. The second is what the system's own RAID does. [The first was built later.](several-drives.md)
 
 ## Not measured
 

@@ -66,7 +66,7 @@ Twelve rules were undone in turn, and the simulator caught ten. The renaming of 
 Drawn faults beside a double loss are not yet a test, since 8 of 430 seeds failed. In five, a successor found fewer tokens than its dead predecessor had had acknowledged.
 Two had a stream that was longer than what was sent, and one was a panic of the reference after state had restarted. In a later sweep, after four lost disks, such a successor gave a token other bytes.
 The leader's record of an earlier adoption showed those tokens, so the frames that it found are now given up too.
-The rest are open: [A261](bugs/A261-unheard-acknowledgements-are-written-over.md), [A262](bugs/A262-given-up-frames-lengthen-a-stream.md) and [C263](bugs/C263-the-reference-panics-after-a-loss.md).
+The rest were [mended later](unproven-ends.md), and the guess was deleted: [A261](bugs/A261-unheard-acknowledgements-are-written-over.md), [A262](bugs/A262-given-up-frames-lengthen-a-stream.md) and [C263](bugs/C263-the-reference-panics-after-a-loss.md).
 
 ## Not done
 

@@ -24,7 +24,7 @@ Five things were harder than they looked.
 - **What is acknowledged.** If the successor called its own tokens acknowledged, the death of the old source could leave a gap before them, and a later source could end the stream there. So it sends at once, but acknowledges only when all earlier tokens are.
 - **A jury that is lost during a move.** If either sender renewed it in the ordinary way, the other would be fenced with samples in its memory. So only the first may renew. The second keeps its place, waits, and renews when the first has drained.
 - **A node that has not heard of the move.** The leader tells the nodes first, but a slow one may read the successor's block before that. It refused, and the block went to a node that was not its worker. An offer now names the version of the move, and waits for it.
-- **A source that is still repeating.** One that had gone back could yield at once, and be told that all before the edge was acknowledged, although its other bytes had not been compared yet. One of 1,300 drawn seeds with moves showed that, and no test stages it. It now yields only after all that it found.
+- **A source that is still repeating.** One that had gone back could yield at once, and be told that all before the edge was acknowledged, although its other bytes had not been compared yet. One of 1,300 drawn seeds with moves showed that, and a unit test stages it. It now yields only after all that it found.
 - **A secret is not an incarnation.** The first version knew a sender by its secret alone. In the simulator all sources share one secret when there is a rogue, and a zombie then took its successor's incarnation for its own, and acknowledged other bytes (drawn seed 463). Real sources draw their own secrets. The check is strict again.
 
 ## What it gains

@@ -68,7 +68,7 @@ We think that the successor's recovery scan of the whole backlog is the cause, b
 ## What stands in the way, most important first
 
 1. **Delay hardly falls with the rate.** Single slices are 1 to 3 s late when their machine loses its cores. A late source has begun nearly every frame, so its successor inherits no backlog, and output waits 0.7 s for it to drain, or 3.2 s at worst.
-   Let a late source begin fewer frames, or let the successor send its unacknowledged blocks too.
+   Let a late source begin fewer frames, or let the successor send its unacknowledged blocks too. [Both were tried since](late-blocks.md), and lost.
 2. A live supplier that is silent for a second is fenced. Ask the nodes first.
 3. Look-ahead is late again in the slowest frames, by 0.2 to 2 s. Spared sources and a successor's first blocks send no heads.
 4. On Zen 4, computing takes about 5 core-seconds a GB, and the cores run out near 30 GB/s.

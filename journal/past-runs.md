@@ -279,3 +279,138 @@ These runs came before one or more of [the cures](switch-stalls.md), and are the
 | `trailing-overloaded`, with no switch | 200 | **5,658** |
 | `echo`, `kurtosis`, `bandpass`, `reverb` | as above | **2,596; 1,282; 989;** 144, with a slip of 907 |
 | `trailing`, with 3 switches, on the overloaded cores | 100 | **2,437**, and 3,571 with no switch near |
+
+## One machine, features and parts, as the manual had them at c374c22e and after
+
+These were replaced by [the runs of fa54d313](block-cost.md#every-aim-and-how-it-ended). "Zen 5" is a virtual machine with 32 cores that have AVX-512.
+
+### One machine
+
+The main job, [main.toml](../scenarios/main.toml), has 12 nodes of one core each. [main-sky.toml](../scenarios/main-sky.toml) is the same with Gaussian noise
+and full-range weights, as a telescope has. Each figure is from three runs on the EPYC, with data folders on disk. This release's main job has not been timed on one machine with AVX-512.
+
+**Under drift, `main.toml` sustained 1.2 GB/s in two runs of three.** The third refused nothing, but its p99 delay was over 2 s. No other rate was tried, and the other trials below are too short to count as sustained.
+
+| case | median | range | options of `retune bench` |
+|---|---|---|---|
+| `main.toml`, p99 delay under drift | 1.25 s | 1.23 to 2.21 s | `--rate 1200MB/s` |
+| `main.toml`, flat out | 1.62 GB/s, at 7.2 core-seconds a GB | 1.42 to 1.80 GB/s | `--undisturbed --rate flat-out --warm-up 4 --hold 12` |
+| `main-sky.toml`, flat out | 1.72 GB/s, at 7.0 core-seconds a GB | 1.71 to 1.73 GB/s | the same |
+| `main-sky.toml`, p99 delay under drift | 1.30 s | 0.99 to 1.52 s | `--rate 1080MB/s --warm-up 4 --hold 25` |
+| `main-narrow.toml`, encrypted | 9.6 core-seconds a GB | 8.7 to 11.1 | `--encrypted --undisturbed --rate 463MB/s --warm-up 12 --hold 10` |
+
+Two figures are from an earlier build of the same design. With the options of the fourth row, `main-home.toml` sent 0.97 to 0.99 bytes between hosts for each byte of input.
+With those of the last, `--least-rights` cost 15 to 22% more than `--encrypted`. [The journal](against-the-release.md) has every run, beside those of older versions.
+
+#### Against Apache Flink
+
+With the same kernels on the same 13 cores of the EPYC, **retune carries 1.3 times as much as Flink** at the best settings that we found for it. The goal of twice as much is not reached, since the shared kernels take most of the time.
+
+| | retune | Flink 2.3.0 |
+|---|--:|--:|
+| flat out, MB/s a core | 140 (138 to 146) | 107 (96 to 112) |
+| stall when a node is drained | 0.08 s (0.07 to 0.31) | 1.17 s (0.99 to 1.46) |
+| stall when a node is killed | 0.25 s (0.05 to 0.34) | 0.99 s (0.90 to 1.25) |
+
+These are the medians and ranges of three runs, with data folders in memory. retune stores its input twice, and Flink not at all. [The journal](flink.md) has the method.
+
+```
+bench/flink/run.sh --warm-up 15 --hold 20 --systems flink+slow-flush,retune --trials rate   # the rates
+bench/flink/run.sh --warm-up 15 --hold 20                                                   # the stalls
+```
+
+### Each feature and interface
+
+`python bench/features` prints this table in about ten minutes, and [its source](../bench/features/offline.py) has each row's shape. These figures are from the Zen 5 while its other cores were busy.
+
+- **Small** is the processor seconds for about one frame, or for 1 MiB, start-up included.
+- **Large** is the core-seconds for each further GB of input, or of output for `read`, over 0.1 to 1.1 GB. It gives the best and the worst of three rounds, and the ratio compares the best.
+- `run` has one thread. The other rows count only the client, beside two nodes. Files are in memory, and sockets are on loopback.
+- **Bare** is a loop that only moves the same bytes through the same kinds of socket and file.
+- For `set`, both columns are the seconds of the command and one node, for 8 and 256 MiB of weights.
+
+The figures are noisy. The standard chain took 3.22 in the first row, and 2.47 as the baseline of Python's `run`. So the ratios to the first row may be a quarter too low.
+
+| interface | feature | small | large | baseline | ratio |
+|---|---|--:|--:|---|--:|
+| `run` | the standard chain | 0.46 | 3.22 to 4.72 |  |  |
+| `run` | 2 antennas | 0.017 | 4.93 to 7.77 | the standard chain, 3.22 | 1.5 |
+| `run` | 13 antennas | 0.026 | 2.79 to 3.33 | the standard chain, 3.22 | 0.9 |
+| `run` | 37 antennas | 0.053 | 3.39 to 4.12 | the standard chain, 3.22 | 1.1 |
+| `run` | `integrate` 4 | 0.5 | 2.46 to 3.11 | the standard chain, 3.22 | 0.8 |
+| `run` | `integrate` 1 | 0.56 | 3.71 to 8.02 | the standard chain, 3.22 | 1.2 |
+| `run` | Stokes parameters | 0.66 | 2.43 to 2.83 | the standard chain, 3.22 | 0.8 |
+| `run` | tracked delays | 0.52 | 2.56 to 3.40 | the standard chain, 3.22 | 0.8 |
+| `run` | 10-bit samples | 0.38 | 2.40 to 3.53 | the standard chain, 3.22 | 0.7 |
+| `run` | spectra in F-engine heaps | 0.3 | 1.76 to 2.94 | the standard chain, 3.22 | 0.5 |
+| `run` | the search chain | 0.48 | 2.40 to 2.89 | the standard chain, 3.22 | 0.7 |
+| `run` | kurtosis, a written stage | 0.59 | 3.40 to 6.28 | the standard chain, 3.22 | 1.1 |
+| `run` | one beam | 0.084 | 0.99 to 1.28 | the standard chain, 3.22 | 0.3 |
+| `run` | one beam, 2 antennas | 0.0069 | 1.28 to 1.38 | one beam, 0.99 | 1.3 |
+| `run` | 64 antennas, 32 beams | 0.022 | 1.17 to 1.38 | the standard chain, 3.22 | 0.4 |
+| `run` | the same, 8 channels | 0.0069 | 0.86 to 1.06 | 64 antennas, 32 beams, 1.17 | 0.7 |
+| `run` | the same, 32,768 channels | 0.71 | 2.71 to 4.12 | 64 antennas, 32 beams, 1.17 | 2.3 |
+| `run` | the same, with a burst search | 0.15 | 2.37 to 2.71 | 64 antennas, 32 beams, 1.17 | 2.0 |
+| `run` | voltage beams | 0.083 | 4.11 to 4.57 | 64 antennas, 32 beams, 1.17 | 3.5 |
+| `run` | `correlate`, 64 antennas | 0.023 | 2.03 to 2.32 | 64 antennas, 32 beams, 1.17 | 1.7 |
+| `run` | the same as a written stage | 0.16 | 18.86 to 20.46 | `correlate`, 64 antennas, 2.03 | 9.3 |
+| `run` | an echo, with feedback | 0.012 | 1.03 to 1.34 |  |  |
+| `run` | an FM receiver | 0.018 | 3.53 to 4.74 |  |  |
+| Python's `run` | the standard chain | 0.41 | 1.86 to 2.15 | the command, 2.47 | 0.8 |
+| Python's `run` | `integrate` 1 | 0.49 | 2.16 to 4.80 | the command, 2.88 | 0.8 |
+| Python's `run` | voltage beams | 0.055 | 2.65 to 3.21 | the command, 3.60 | 0.7 |
+| Python's `run` | an echo | 0.0019 | 0.20 to 0.80 | the command, 0.94 | 0.2 |
+| `feed` | .npy | 0.014 | 0.83 to 1.07 | bare, 0.34 | 2.4 |
+| `feed` | .npy in Fortran order | 0.016 | 2.87 to 4.28 | bare, 0.34 | 8.4 |
+| Python's `send` | one array | 0.0026 | 0.84 to 1.24 | bare, 0.34 | 2.5 |
+| Python's `send` | a transposed array | 0.0017 | 1.03 to 1.35 | bare, 0.34 | 3.0 |
+| Python's `send` | arrays of 16 KiB | 0.0031 | 1.30 to 1.52 | bare, 0.34 | 3.8 |
+| `gateway` | SPEAD, 8,192 bytes | 0.069 | 2.09 to 3.78 | bare, 0.75 | 2.8 |
+| `gateway` | SPEAD, 1,024 bytes | 0.086 | 2.94 to 3.12 | bare, 0.80 | 3.7 |
+| `read` | .npy | 0.013 | 0.99 to 2.16 | bare, 0.95 | 1.0 |
+| `read` | filterbank | 0.015 | 1.39 to 3.27 | bare, 0.95 | 1.5 |
+| `read` | DADA | 0.017 | 1.28 to 1.49 | bare, 0.95 | 1.4 |
+| `read` | SPEAD over UDP, 1,472 bytes | 0.012 | 0.76 to 0.92 | bare, 0.50 | 1.5 |
+| `read` | SPEAD over UDP, 8,972 bytes | 0.012 | 0.83 to 1.08 | bare, 0.32 | 2.6 |
+| `read` | SPEAD over TCP | 0.013 | 0.73 to 1.03 | bare, 0.39 | 1.9 |
+| Python's `read` | arrays | 0.0028 | 0.38 to 0.50 | bare, 0.12 | 3.2 |
+| `dump` | .npy | 0.011 | 1.12 to 1.44 | bare, 0.95 | 1.2 |
+| `set` | all beams' weights | 0.042 | 0.74 to 0.85 |  |  |
+| `set` | one beam's weights | 0.029 | 0.62 to 0.88 | all beams' weights, 0.74 | 0.8 |
+
+Rows from `run` include writing the output, which is four times the input with 2 antennas, and as large as the input with `integrate` 1. The gateway was given 200 MB/s.
+
+### The parts
+
+| what | figures | command |
+|---|---|---|
+| the kernels | [AVX-512](kernels.md), [AVX2](beams-by-residues.md) | `bench/chain.sh` |
+| the chain at other shapes | [lanes along time](lanes-along-time.md) | `cargo run --release -p retune-stages --example shapes` |
+| the burst search's kernels | [burst search](burst-search.md) | `cargo run --release -p retune-stages --example burst` |
+| the least that a node could cost | [past runs](past-runs.md#against-the-floor) | `bench/floor.sh` |
+| layouts and frame sizes | [past runs](past-runs.md#layouts-and-frames) | `bench/trade-offs.sh` |
+| recovery from each kind of failure | [failures](failures.md) | `bench/promises.sh` |
+| encryption | [network](network.md), [what a block costs](block-cost.md) | `cargo run --release -p retune-net --example throughput` |
+
+## On 16 to 66 machines, with earlier designs
+
+This is the main job on 24 machines, with the sources beside the nodes.
+
+| job | MB/s a machine | p99 delay | bytes between hosts, for each byte | verdict |
+|---|--:|--:|--:|---|
+| calm, bccd3e95 | 120 | 1.32 s | 1.59 | sustained; at 140, p99 was 2.42 s |
+| calm | 225 | 1.78 s | 0.93 | sustained; 245 failed |
+| a fifth slowed, pauses, one node killed | 200 | 1.86 s | 0.96 | all input taken, but not sustained: delay rose by 0.35 s |
+| the same, with only the right to feed | 200 | 1.86 s | 0.96 | the same, by 0.28 s |
+| 168 narrow sources, a fifth slowed, pauses | 175 | 1.90 s | 0.95 | sustained |
+
+Each is one run of 60 s with `bench/machines`, encrypted and on disk, and every output was checked. The machines have 4 Zen 5 cores, which also run their network's tunnels and make the samples.
+They differ: raw TCP sent 86 to 409 MB/s, with a mean of 298. The three weakest had no source, except in the last row. On another set, with sources on such machines, 200 failed.
+Overload is costly: offered 300, it delivered 164. [The journal](trial-on-24-machines.md) has all runs, and names the build.
+
+The next table has sources on other machines than the nodes, or predates home copies. Its rows are single trials, made with the scripts in [bench/machines](../bench/machines/README.md). The samples were made on the machines, and data was on disk.
+
+| nodes | encrypted | input | p99 delay | verdict |
+|---|---|--:|--:|---|
+| [16 of 4 cores](dealing.md#what-it-gained-on-real-machines), with unpacked input | yes | 3.2 GB/s | 0.64 to 0.75 s | Sustained with three seeds, at 85% of what raw TCP allows for two copies. |
+| [66 of 4 cores](many-sources.md), with 256 sources | yes | 13.2 GB/s | 2.37 s | Not sustained, although nothing was refused in 40 s. Outputs were not checked. |

@@ -1,11 +1,11 @@
 # Checking the promises from outside
 
 The simulator and `retune bench` were written with the system, and may share its blind spots. So
-[checks/promises](../checks/promises) was written from the documents alone, with no sight of the code or the harness.
+`checks/promises`, which is now [a part of checks/outside](#one-checker), was written from the documents alone, with no sight of the code or the harness.
 
 ## Method
 
-[judged.md](../checks/promises/judged.md) numbers 57 promises, of which the judge covers 32. Five one-core nodes with
+Its `judged.md` numbers 57 promises, of which the judge covers 32. Five one-core nodes with
 256 MiB of disk each, three controllers and three members of etcd take 16 MB/s from up to four uneven sources. There are four
 jobs: the standard chain with live and with fixed tables, the search chain, and a feedback loop of written stages.
 Each output has a whole and a sliced consumer. An operator switches layouts and changes tables every few seconds throughout.
@@ -364,7 +364,7 @@ It also read the tests that had been changed, and found these weaker than before
 ## After the fixes of groups A and B
 
 2027-01-05. Both checks were run by someone who wrote none of those fixes, with optimised debug builds, on one machine of 32 cores under a load of 100 to 190 from other work.
-Numbers with a P are those of [PROMISES.md](../checks/promises/PROMISES.md). **No token was wrong, no acknowledged input was lost, no process died by itself, and every stream ended.**
+Numbers with a P are those of [PROMISES.md](../checks/outside/PROMISES.md). **No token was wrong, no acknowledged input was lost, no process died by itself, and every stream ended.**
 
 [checks/outside](../checks/outside/README.md) made 111 runs: 89 GB of input, 2,064 faults, 973 switches, 1,582 table updates, 539 guests and 312 dumps.
 It compared 11 million output tokens and 155,000 heaps. A row has one run for each seed, through its scenes in that order, and round again if need be. Runs that are not named kept every promise.
@@ -937,3 +937,122 @@ These ran at d6964963 and 28c7e6ec. Eight runs with suppliers, and those of `fft
 | `test_blocked_drain.py`; the test of F57 | As strict. Their file systems shrink after the node has measured them, so it still counts on too much. |
 | The three of 37f46373 | As strict. Limits and totals are the same. `test_hosts.py` now looks at every line of `waiting_for`, and not only the first. |
 | `the_stream_goes_on_when_losses_leave_the_second_host_too_small`, which is new | It adds a quarter to the least disks, since a first plan can crowd a source out on those. That stall has no test or page of its own. |
+
+## One checker
+
+There were two outside checkers, each with its own cluster, clients, record and judge, and its own numbers for the promises. The older one, `checks/promises`, was last run long before the block path changed, since nobody ran both.
+It is now a part of `checks/outside`. A *job* says what a run computes, so the same sources, readers, operator and judge serve the words and the standard chain. 572a65b0 has the old one.
+
+| only the old one had | now |
+|---|---|
+| the standard and search chains against NumPy alone, with four uneven sources, samples that pack, live or fixed tables, long sums and a guest | `beam_storm`, `long_beams`, `calm_beams` |
+| a loop of written stages with `State` | `stirred` |
+| slip and least rate; switches behind a full store | `calm`, `calm_beams`, `backlog` |
+| commits of readers, flushes inside frames, sources beyond the stream's end | the storms above |
+| `status` while the disks or etcd hang | `hung` |
+| the limit of a full store | `full_store` |
+| `retune up` after crashes and lost folders; somebody else's cluster | `visit` |
+| the soak | `soak` |
+| ten spoiled records | `--spoil` on `calm_beams`, which has 14. All were caught, as were the 12 of `calm` |
+
+Its faults were all in `storm`, `blackout`, `hosts`, `rolling` and `doubt` already, though those run the words and not the chain. Its flag `--dealing` has no successor.
+
+### The list
+
+P255 to P272 were written from the manual, for relays, moving slices, lost input, the schedule, the upgrade with one stop and several drives. P1 to P254 were read before that, so they were not derived independently again.
+
+### Attacks on successors after a double loss
+
+The scene `successors` showed A261 in three of four runs on 572a65b0. It also showed a stream that stood for good, because a lost snapshot was never counted as missing. The mend of A261 changed that count, and it has not come again.
+Its judge then learnt the new rule: the last samples of a position are its content, and a reader that has had others must be told. It computes the loop through zeros and restarts with NumPy alone.
+
+| build | runs | give-ups | tokens that changed, all declared void | wrong tokens, streams too long |
+|---|--:|--:|--:|--:|
+| a draft of e54cf2e0 | 46 | 164 | 826,410 | 0 |
+| 6aac58e1 | 16 | 49 | 221,342 | 0 |
+| d9507b3b, always with state; two runs are of `given_up_input` | 12 | 35 | 63,082 | 0 |
+
+- **Old disks get the weaker rule even when the loss is known.** In seed 375003 `status` already listed one source's blocks as missing, and the other's successor still wrote over acknowledged tokens at once. Its connected readers were told. A dead one would not have been, as [the limits](../docs/lost-input.md#limits) say.
+- **Two mistakes of the check.** It wanted a resumption for each opening, but one covers all the gaps that its successors then fill. And `given_up_input` did not replace expelled nodes, so seed 380015 was left with one node, and waited.
+- Two of 1,500 simulated seeds with `--amend` failed on the draft, where a reader that lied about its position had a sound source refused. e54cf2e0 believes a reader only after a known loss, and passes both.
+
+### Tests changed from 185a0c16 that nobody had checked
+
+All by reading, but for the last.
+
+| test | ruling |
+|---|---|
+| `a_plan_that_the_links_cannot_carry_is_undone_with_no_stall` | Stricter: its verdict is due in 8 s again, and it has a bound outside its mark. That bound of 1 s is what an unguarded plan gives, so it shows little. |
+| `…from_nodes_that_a_member_has_gone_on_without` | Stricter. It excuses no seed, where it excused two, and needs 12 expulsions for one. Its fault still has the successor send other bytes. Its planted bug was not run. |
+| `test_a_running_source_keeps_its_buffer…` | As strict. It takes either wording, and now demands a node's name. |
+| The two tests of an interrupted source; `etcd_kit.py` | As strict. They only wait until their case is staged. |
+| The observer's exemptions for input that was given up | As strict for every run with no loss. From a loss on, `names.rs` compares no intermediate values, so only outputs are judged then. |
+| `tally.switches`, `messages_that_are_late…`, `state_comes_back…`, `a_switch_onto_slow_links…`, the scenes' 5.5 s, `WeakHost`, the dashboard's test | Stricter. |
+| The reader's tests of probation | They follow the new rule, with as many cases. A probation no longer passes by itself after 6 s. |
+| `the_backoff_grows…`, deleted; `the_home_of_a_source_that_trails…`; `a_crowd_of_homes…` | The first went with its mechanism. The others assert what they did. |
+| The tests of TLS and of the arena | As strict. `bytes_arrive…` no longer has a peer ask for a key update, but `rustls_understands_our_records…` does. |
+| `compiled.rs`, the tuner's model, the formats, `alerts.yml`, `shapes.py`, `axes.rs` | As strict, or only added to. The new factors of the model are 1 by default. The gateway's model and the planted bugs were not read in full. |
+| `test_many_subscriptions_without_readers…`; `test_the_standard_chain_keeps_up…` | Unchanged limits. |
+| `nothing_moves_under_pauses_of_nodes_or_too_much_input` | New, so it replaces nothing. It has no slow nodes. |
+| `the_stream_goes_on_when_losses_leave_the_second_host_too_small` | What its larger disks avoid is no stall. On the least disks, in 1 of 48 seeds with no fault, a source is refused and told which `--disk` will do. It is now F302. |
+
+### Tests changed from 572a65b0 to c7acff20
+
+All by reading, but for the first.
+
+| test | ruling |
+|---|---|
+| The simulator's operator | **Weaker.** It now gives input up whenever a successor waits, also among drawn faults, and nothing checks that the wait was needed. It did so in 4 of 400 fresh seeds. In each, two disks had come back empty or old, and 572a65b0 had gone on by itself. |
+| The observer of resumptions | **Weaker, as the promise is.** Once a loss is accepted it believes any resumption, and does not compare it with what the leader knew. Its check that somebody had asked for it came and went in one day. Scripted tests hold both. |
+| The tests of A261, A262 and C263 | Stricter: no marks, and more seeds. C263's three drawn seeds, and seed 100 for frames that only an adoption tells of, became a script and a unit test. |
+| `no_timer_retires_a_plan…` | As strict. Three slow nodes take the place of no hedging, and it still demands an overlap of 10 s. |
+| `a_plan_that_the_links_cannot_carry…`; `output_soon_recovers_when_nodes_with_heavy_state…` | Stricter: 500 ms for 1 s, and the mark of F54 is gone. |
+| `test_small_host_losses.py`, the two tests of calibration, `test_feed_right.py`, the writer's tests | As strict. They share their set-up, or follow a message. |
+| `long_firings_keep_every_promise` | Stricter: C151's mark is gone. The simulated reader now confirms after 30 s what it had withheld for ever, which no promise allows it to. |
+| The observer of freed blocks | It excuses freeing a last copy if both nodes that had agreed to keep it have since lost their disks. No node could know that. |
+| No debug assertions in four crates | As strict. Tidy keeps those crates free of them, and overflows still panic. |
+
+## The last tour
+
+`python checks/outside --tour` took about eight minutes on eight cores, which other work shared.
+
+| commit | seeds | runs | input, GB | faults | switches | broken |
+|---|---|--:|--:|--:|--:|---|
+| 572a65b0 | from 371000 | 35 | 20 | 559 | 178 | A261 and the lost snapshot in `successors`; [C370](bugs/C370-a-scheduler-that-starts-in-an-election.md); E29 in `bad_plan`; twice a mistake of the judge, which knew of only two sources |
+| a draft of e54cf2e0 | from 374000 | 35 | 19 | 589 | 164 | E29 in `bad_plan`; two limits of time, at 70 and 77% starvation |
+| d2fc5b8f | from 378000 | 37 | 22 | 669 | 219 | see below |
+| d2fc5b8f, seven more scenes | from 379000 | 7 | 5 | 129 | 56 | see below |
+
+`busy_plan` gave no verdict in any, since the cores could not carry its first plan. The scene `upgrade`, which needs a second build, was not run.
+
+### Promise by promise, on d2fc5b8f
+
+**No output was wrong, missing or doubled, and no acknowledged input was lost but with both its copies.** Runs were up to 86% starved. With no fault the worst stall was 141 ms, and the worst slip 130 ms.
+Nodes with three drives and gateways with several readers were among the runs. The archives of bccd3e95, d8f0b98b and c374c22e opened whole: all 28 tests of `tests/upgrades` passed.
+
+| verdict | promises |
+|---|---|
+| kept in every run that tried them (90) | 1 to 10, 15 to 18, 21, 26 to 32, 34, 37 to 40, 42, 43, 46 to 50, 52, 53, 55, 57 to 60, 62 to 66, 72, 73, 75 to 77, 80, 82, 84, 93, 100, 101, 107 to 110, 112 to 116, 119, 121, 123, 136 to 139, 142, 197, 255 to 258, 260 to 267, 269, 270, 272 |
+| missed in one run each (11) | 11, 12, 33, 56, 79, 81, 88, 105, 125, 141, 259 |
+| not exercised (171) | 13, 14, 19, 20, 22 to 25, 35, 36, 41, 44, 45, 51, 54, 61, 67 to 71, 74, 78, 83, 85 to 87, 89 to 92, 94 to 99, 102 to 104, 106, 111, 117, 118, 120, 122, 124, 126 to 135, 140, 143 to 196, 198 to 254, 268, 271 |
+
+| missed | run | what happened |
+|---|---|---|
+| P33, P141 | `bad_plan`, 378031 | A plan that gave state to a node with a crawling link was kept. That is [E29](bugs/E29-a-bad-plan-fills-the-links.md), and the scene showed it in all three tours. |
+| P56 | `one_stop`, 378021 | A switch returned, and was undone 23 s later, while a reader that had trailed worked through it. So `status` showed the older epoch again. The manual had allowed that only for rare frames. |
+| P11, P79, P81, P88, P105 | `rack_feed`, 378029 | The starved process that plays the digitisers lagged by up to 1.2 s, with `--wait 0.2`. One gateway then doubted 2.6 s of samples as early, and salvaged them all. That fits [the limit](../docs/gateway-reference.md#limits) on delays that set the array clock back. A second run of the seed kept all five. |
+| P259 | `double_loss`, 378028 | The bytes of one block that was given up were in a survivor's file. **That is not traced.** A third copy that had been freed would look so. A second run of the seed had none. |
+| P12, P125 | `mirrors`, 379001 | With heavy state and 33% starved, output was still 19 s late 30 s after the state had left a slow node. Not traced; F34 describes the like. |
+
+On 6aac58e1, `successors` 375010 made no progress with its loop for 70 s, while wholly starved. It ran through on d2fc5b8f.
+
+### Fresh seeds
+
+A seed costs about 0.35 s of a core. On 572a65b0, all 4,000 from 83,000,000 passed. On d2fc5b8f, **9,997 of the 10,000 from 84,000,000 passed,** with 54,234 faults. The longest stall in a switch without faults was 366 ms.
+The three others fail on d9507b3b too. By their traces each is the doing of the simulator's own operator or observer. The observer has since learnt of nodes that were written off, but the third seed was not run again.
+
+| seed | complaint | what happened |
+|---|---|---|
+| 84000750 | A run ended unasked. | It was still loading, and was dropped since its submitter had not been heard for 8 s. The real client says so all the time, but the simulator's only while its tables move. 572a65b0 does the same. |
+| 84002944 | No progress. | After several lost disks, `status` asked for `give-up` or `forget --accept-loss`, and the operator did neither. 572a65b0 does the same. |
+| 84005961 | A source may write again. | The operator gave input up just after two holders had gone, one of them only for a while. The observer counted only scripted faults as an accepted loss. |

@@ -28,14 +28,31 @@ Other tests ran on the machine during the first minutes, and the tools of the sy
 
 A later run at 346d8543 took 20 min 52 s, with the lints beside the build and no debug information. Its build ended at 172 s, the simulator at 840, and the timed tests at 1,252.
 
-The first run took 27,800 core-seconds, which is 870 s of the whole machine. So the first 959 s can shrink only with less work. These are untried:
+A run at e1cb0bbc took 20 min 7 s: the build ended at 156 s, the simulator at 790, and the timed tests at 1,201. Two things bounded its first 790 s.
 
-- `maturin develop` compiles 26 crates again, for about 800 core-seconds. `cargo build --workspace --lib` makes an extension that works as well.
-- A few long tests have one thread, such as `a_plan_that_the_links_cannot_carry_is_withdrawn_unnoticed` and those of `phases`. They start late, and end the simulator's job almost alone.
-- The timed tests gained less than planned, since there are now 121 and many need six cores.
+- Processor time. The run took 25,100 core-seconds, of which the timed tests have about 3,000. So 28 of the 32 cores were busy.
+- A chain. The Rust tests on real clocks took 193 s, and the untimed Python tests began only then, and ended at 718 s.
+
+| change | what it gains alone |
+|---|---|
+| The simulator's tests use mimalloc, and four crates without `unsafe` have no debug checks of the standard library. Overflows still panic. | The same seeds, with the same digest: 15.0 core-seconds became 12.9, and others 8.4 became 7.8. The two were not timed apart. |
+| A few functions of `graph` are inlined, and `scramble` builds its stretches in place | 12.1 µs for an event became 11.1, in one run of seeds that differed a little |
+| The Python package is built with the tests' features. Three libraries had other features without the tests, and a dozen of our crates depend on them. | 94 s became 56, on a crowded machine |
+| The untimed Python tests start once the package is built, beside the Rust tests on real clocks | Not timed. The chain loses the 193 s of the latter, less the package's time. |
+| Long tests with one thread start early, and Clippy does not optimise C | Not timed |
+
+**No run on a quiet machine has timed these together.** The one run with them, at d2fc5b8f, shared the machine with other work, which left the simulator about three cores for its first ten minutes.
+In it the Rust tests on real clocks and the untimed Python tests all passed side by side. The sums above suggest 18 to 19 minutes.
+
+These gained nothing, or were left:
+
+- Another order of the timed tests. They reserve about 11,400 core-seconds, which is 355 s of the machine, and take 411. In a replay of their times, the widest first gave 378 to 392 s, and the longest first 379 to 396.
+- Three cores for the light timed tests would gain about 35 s. It could not be tried on a quiet machine.
+- A profile of 62 untimed Python tests was flat. The most was 8%, for the kernel's clearing of pages.
+- Some tests of the scale model spend 85% of their time on the digests of blocks, which a jury needs.
 
 Not done: running the simulator at idle priority beside the timed tests. It would hide five minutes, but the witness would have to overlook that work, and could not tell what it costs in shared caches.
-The simulator's profile is flat: `memmove` has 7%, the allocator 6%, and nothing else over 4%.
+The simulator's profile is flat: `memmove` has 9%, and nothing else over 3%.
 
 ## The witness
 

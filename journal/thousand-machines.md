@@ -117,3 +117,44 @@ Acknowledgements were worst during the healing, at 12.6 s, which we have not tra
 
 - That smaller files would shorten the start. Starting the machines took 14 minutes, and copying 32 MB to each took two more.
 - That the state had asked too few frames ahead.
+
+## The third run: the questions, written before the machines were borrowed
+
+The dealer, the block path and the guard for switches have all been replaced since the second run. With 1,000 processes on one machine at 150 MB/s, a move of state stalled for 47 ms. That has no real links, and a thirteenth of the rate.
+
+1. Does 2 GB/s still hold through ten switches, each within 500 ms?
+2. Do moves of state keep within 500 ms, if the state lies on machines of three cores?
+3. Is output back within 5 s after the leader's death, a partition with sharp ends, and a power cut, each among switches?
+
+## The third run: 1,000 nodes on 500 machines
+
+**1,000 machines could not be had,** so each of 500 ran two nodes. The build was 572a65b0. Each trial was made once, encrypted and on disk, with one seed.
+**The machines differ, their tunnels use their own cores, and the samples were made on them.** All were Zen 5. Five for control and readers had four cores, 76 for the sources and the state had three, and 419 had two.
+
+1. 2 GB/s held, but **three of ten switches stalled for over 500 ms.**
+2. Yes: ten moves of state stalled for at most 356 ms.
+3. Yes: within a second of each fault's end.
+
+| | `thousand.toml` | `thousand-state.toml` | `thousand-faults.toml` |
+|---|--:|--:|--:|
+| seconds after warm-up | 75 | 75 | 70 |
+| median, p99 delay | 0.24, 0.69 s | 0.22, 0.49 s | 0.21, 13.4 s |
+| acknowledged too late | 0 | 0 | 2.9 GB |
+| median, worst stall in a switch | 354, 600 ms | 207, 356 ms | |
+| worst stall with no switch | 259 ms | 214 ms | |
+| outputs that match a run in one process | all 38,504 | all 57,756 | all 36,120 |
+| the leader's cores | 0.38 | 0.39 | |
+| a node's peak memory | 213 MB | 211 MB | 315 MB |
+
+The three long stalls were 600 ms in a switch to `fetched`, and one gap of 524 ms that counts against a switch to `held-turn` and the one after it. Those layouts send frames between nodes, over links that are opened when first needed.
+On this network the first packet to a peer is slow, so that may be the cause, but we have no trace. The second run's worst was 373 ms, on other machines and with the older design.
+
+The first move of state took 10 s, while its heirs opened their links, and output flowed meanwhile. The second run had its state on machines of one core, so its stall of 1.9 s is not comparable.
+
+| second | fault | output |
+|--:|---|---|
+| 20 | the leader is killed, inside a switch | stalls for 0.87 s, and delay reaches 1.5 s |
+| 38 to 46 | each machine drops what it would send to the other half, inside a switch | is back 0.2 s after the end. Delay is under 2 s again after 8 s more. Acknowledgements took up to 5 s, worst during the healing |
+| 64 | a machine with two nodes and no source loses its power, inside a switch | stalls for 0.99 s at second 68. A frame reaches such a machine about every 2 s, so we take the cut for the cause |
+
+The partition was made by routes, so a new connection failed at once, where a dead switch would leave it waiting.

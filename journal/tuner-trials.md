@@ -57,7 +57,8 @@ And an earlier plan, placed again on other nodes, could come out as the present 
 
 ## Runs
 
-[The manual](../docs/tuner.md#how-well-it-does) has the last run of each case. These came before, as parts of the best frozen plan, on equal nodes and with one slowed.
+These are parts of the best frozen plan, on equal nodes and with one slowed, with half a core each. The last runs gave 93% and 92% for the canceller, 114% twice for the ranks, 148% and 111% for the comb,
+99% and 201% for the bands, 84% and 106% for the ladder, and 100% and 99% for the grid. [A later check](tuner-check.md) replaced them in the manual. These came before.
 
 | program | new splits, but the old tuner | with trials |
 |---|---|---|

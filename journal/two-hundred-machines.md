@@ -209,3 +209,12 @@ Six small machines first try the scripts for a few minutes. Stolen cores, and tu
 5. While one slice is late, takeovers rise sevenfold and load every link. Do readers cause that by hedging, and is the delay lower if they do not? The model does not show it.
 
 [Sources that move](moving-sources-at-scale.md) has the answers, and [the cost of a block](block-cost.md) that of the third.
+
+## The last sets: the questions, written before the machines were borrowed
+
+A dozen small machines first try the scripts. Cores ran out near 30 GB/s on 200 machines of 4, and the probe at our cost held 34.
+
+1. Do 200 machines of 8 cores hold 40 GB/s for three minutes, and what stops them if not?
+2. What do 200 of 4 hold with the last build, beside raw TCP, c374c22e and the probe?
+3. At 85% of that, what do a power cut, a link cut to a fifth and a lost machine cost, second by second?
+4. Do switches still stall there, with and without a backlog?

@@ -46,7 +46,7 @@ The lab ran development builds on a machine whose load was 40 to 100. Each figur
 | all of those conditions, and a window of 0.5 s | 1.17 | | 0.90, 1.15 |
 | as it is now, with the other changes of that half hour (cb62123b) | **2.84, 6.20, 6.44** | 0.59, 0.59, 0.67 | 0.88, 0.90, 1.05 |
 
-The last row's weak machines were not traced. Since the row above, 5f7e8921 was taken out, and a node with no time for a frame came to count as slow. The quota is also close to what a source needs,
+The last row's weak machines [did not recur](late-blocks.md#the-labs-regression). Since the row above, 5f7e8921 was taken out, and a node with no time for a frame came to count as slow. The quota is also close to what a source needs,
 which varies with the machine's load, and the first row was not run again beside it. `twice` delivered 180 MB/s with that build, and 203 with the first row's, in one run each.
 
 ## What failed

@@ -43,6 +43,10 @@ class Case:
     """On so many, the node and the source share `WEAK_CORES`, from the middle of the warm-up."""
     late_source: float = 0
     """One source stops for so many seconds, in the middle of the warm-up."""
+    idle_suppliers: int = 0
+    """If there are any, every machine has a supplier, and so many have no slice."""
+    cut_link: bool = False
+    """One machine's link is cut to a fifth, two seconds after the warm-up."""
     pauses: tuple[tuple[float, tuple[int, ...]], ...] = ()
     """When which nodes stop for 3 s."""
 
@@ -54,6 +58,7 @@ CASES = {
     "slowed-node": Case(170, slowed_nodes=1),
     "weak-machines": Case(140, warm_up=10, weak_machines=2),
     "late-source": Case(140, late_source=3),
+    "cut-link": Case(100, idle_suppliers=2, cut_link=True),
     "one-paused": Case(100, pauses=((8, (3,)), (13, (7,)))),
     "two-paused": Case(100, pauses=((8, (3, 4)), (13, (7, 8)))),
     "overload": Case(280),
@@ -75,13 +80,13 @@ class Trial:
         slowdown = (
             f'{{ nodes = {case.slowed_nodes}, shape = "constant", speed = 0.1, from = {case.warm_up} }}'
         )
-        scenario = records / "scenario.toml"
+        scenario, slices = records / "scenario.toml", MACHINES - case.idle_suppliers
         scenario.write_text(f"""
             extends = "{SCENARIOS}/main-sky.toml"
-            define = {{ antennas = {3 * MACHINES}, beams = 4 }}
-            cluster = {{ nodes = {MACHINES}, tuner = false }}
+            define = {{ antennas = {3 * slices}, beams = 4 }}
+            cluster = {{ nodes = {MACHINES}, tuner = false, suppliers = {MACHINES if case.idle_suppliers else 0} }}
             load = {{ rate = "{case.megabytes}MB/s", warm_up = {case.warm_up}, hold = {HOLD} }}
-            sources = [{{ count = {MACHINES} }}]
+            sources = [{{ count = {slices} }}]
             consumers = [{{}}]
             pauses = false
             slowdown = [{slowdown if case.slowed_nodes else ""}]
@@ -141,6 +146,9 @@ class Trial:
             clients[-1].send_signal(signal.SIGCONT)
         sleep_until(zero + self.case.warm_up)
         before = self.network.carried()
+        if self.case.cut_link:
+            sleep_until(zero + self.case.warm_up + 2)
+            self.network.cut_first_link()
         for at, paused in self.case.pauses:
             for after, number in ((0, signal.SIGSTOP), (3, signal.SIGCONT)):
                 sleep_until(zero + at + after)

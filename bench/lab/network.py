@@ -47,6 +47,10 @@ class Network:
         packets, size = map(int, self._answer().split())
         return packets, size
 
+    def cut_first_link(self) -> None:
+        """Leaves it a fifth of its rate, each way."""
+        self._wire.send_signal(signal.SIGUSR2)
+
     def _name(self, machine: int) -> str:
         return f"{self._prefix}{machine}"
 

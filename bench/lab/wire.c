@@ -3,6 +3,7 @@
 // Machine i is the namespace PREFIXi, with the address 10.88.0.(i+1). It has one queue out and one in, whose rates
 // in MB/s are the i-th OUT/IN. A packet's delay is drawn when its pair of machines has none under way, so packets
 // keep their order. None is lost. SIGUSR1 prints the packets and the bytes so far.
+// SIGUSR2 cuts the first machine's link to a fifth.
 #define _GNU_SOURCE
 #include <err.h>
 #include <fcntl.h>
@@ -30,7 +31,7 @@ typedef struct { double at; long number; Machine *to; bool has_queued; int lengt
 static Machine machines[MOST_MACHINES];
 static Packet heap[MOST_PACKETS];
 static int under_way;
-static volatile sig_atomic_t is_asked;
+static volatile sig_atomic_t is_asked, is_cut;
 
 static bool is_before(const Packet *a, const Packet *b) {
   return a->at < b->at || (a->at == b->at && a->number < b->number);
@@ -70,6 +71,7 @@ static int open_device(const char *prefix, int index) {
 }
 
 static void ask(int number) { is_asked = number; }
+static void cut(int number) { is_cut = number; }
 
 int main(int argc, char **argv) {
   int count = argc - 4, poll = epoll_create1(0);
@@ -81,7 +83,7 @@ int main(int argc, char **argv) {
     machine->out.rate *= 1e6, machine->in.rate *= 1e6, machine->device = open_device(argv[1], index);
     epoll_ctl(poll, EPOLL_CTL_ADD, machine->device, &(struct epoll_event){EPOLLIN, {.ptr = machine}});
   }
-  signal(SIGUSR1, ask);
+  signal(SIGUSR1, ask), signal(SIGUSR2, cut);
   puts("ready"), fflush(stdout);
 
   for (long packets = 0, carried = 0;;) {
@@ -113,6 +115,7 @@ int main(int argc, char **argv) {
         push(packet);
       }
     }
+    if (is_cut) machines[0].out.rate /= 5, machines[0].in.rate /= 5, is_cut = 0;
     if (is_asked) printf("%ld %ld\n", packets, carried), fflush(stdout), is_asked = 0;
   }
 }

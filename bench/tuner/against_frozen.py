@@ -5,6 +5,7 @@ Each program runs flat out, on equal nodes and then with a third of them slowed.
 
 import argparse
 import json
+import re
 import shutil
 import signal
 import subprocess
@@ -46,8 +47,8 @@ class Record:
         computed = (
             run["ingested"] * run["held_bytes"] / (run["ingested"] - run["floor"]) - run["backlog_bytes"]
         )
-        scale = computed / tokens[bisect_right(tokens, (at, 0)) - 1][1]
-        return [(at, count * scale) for at, count in tokens]
+        delivered = tokens[: bisect_right(tokens, (at, 0))]
+        return [(at, count * computed / delivered[-1][1]) for at, count in tokens] if delivered else []
 
     def rate(self, start: float, end: float) -> float:
         """Bytes of input a second, for the slowest output."""
@@ -113,8 +114,11 @@ class Case:
             if bench.poll() is None:
                 time.sleep(0.2)
                 bench.send_signal(signal.SIGINT)
-            if (bench.wait() and is_checked) or not (trial / "why.json").exists():
-                raise RuntimeError(f"a run failed: see {folder / 'report.txt'}")
+            bench.wait()
+        # A stall is no reason to drop a run, since the switch to the frozen plan stops the world.
+        is_exact = re.search(r"^promise 2 +kept", (folder / "report.txt").read_text(), re.MULTILINE)
+        if (is_checked and not is_exact) or not (trial / "why.json").exists():
+            raise RuntimeError(f"a run failed: see {folder / 'report.txt'}")
         (folder / "done").touch()
         return Record(trial)
 
@@ -146,13 +150,14 @@ class Case:
 
     def survey(self, name: str, plans: list[Plan]) -> dict[Plan, float]:
         rates = self.in_turn(f"{name}0", plans, self.options.plan_seconds)
-        # A plan that crawls leaves its backlog to the next, so the poor ones that followed one run again, the last first.
-        poor = [rates.get(plan, 0) < max(rates.values(), default=1) / 4 for plan in plans]
-        left = [plan for n, plan in enumerate(plans) if plan not in rates or (n and poor[n - 1])]
-        if left:
-            for plan, rate in self.in_turn(f"{name}1", left[::-1], 2 * self.options.plan_seconds).items():
-                rates[plan] = max(rate, rates.get(plan, 0))
-        return rates
+        # A plan that crawls leaves its backlog to those after it, so each that did poorly gets a run of its own.
+        poor = [plan for plan in plans if rates.get(plan, 0) <= max(rates.values(), default=0) / 2]
+        return rates | {plan: self.alone(plan) for plan in poor}
+
+    def alone(self, plan: Plan) -> float:
+        seconds = self.options.plan_seconds
+        record = self.run(f"alone-{plan.stem}", 2 * seconds, cluster={"tuner": False, "plan": str(plan)})
+        return record.rate(seconds / 2, 2 * seconds)
 
     def best_frozen(self) -> tuple[Plan, float, int]:
         """With its rate, and how many plans ran. The leaders run again, since the best of many short runs is lucky."""
@@ -163,6 +168,7 @@ class Case:
             rates |= self.survey("neighbours", [plan for plan in near if plan not in rates])
             leaders = sorted(rates, key=rates.__getitem__)[-FINALISTS:]
             final = self.in_turn("final", leaders, SECONDS_MEASURED + 1)
+            final = {plan: final.get(plan, rates[plan]) for plan in leaders}
             best = max(final, key=final.__getitem__)
             for plan in sorted(rates, key=rates.__getitem__, reverse=True):
                 print(f"  {rates[plan] / 1e6:6.1f} MB/s  {plan.name}  {summary(plan)}", file=sys.stderr)
@@ -179,12 +185,14 @@ class Case:
         hold = end + SECONDS_MEASURED + 2
         record = self.run(self.options.label, hold, is_checked=not self.options.unchecked, switches=switches)
         rate, start = record.rate(SECONDS_TO_TUNE, end), record.steps("retire").get(1, hold) + SECONDS_TO_FILL
-        best = record.rate(start, hold) if hold - start > SECONDS_MEASURED / 2 else searched
+        again = record.rate(start, hold) if hold - start > SECONDS_MEASURED / 2 else 0
+        # A slow switch or other work can spoil either run, which must not flatter the tuner.
+        best = max(again, searched)
         told = next(run for at, run in record.statuses if at >= SECONDS_TO_TUNE)
         is_known = told["capacity"] and told.get("evidence") != "unknown"
         forecast = f"{told['capacity'] / rate - 1:+.0%}" if is_known else "not known"
         cells = [self.program.stem, "a third slowed" if self.slowed else "equal", count]
-        cells += [f"{it / 1e6:.0f}" for it in (searched, best, rate)]
+        cells += [f"{it / 1e6:.0f}" for it in (searched, again, rate)]
         cells += [f"{rate / best:.0%}", record.switches(end), forecast]
         print(f"  best: {summary(plan)}\n  tuned: {told['plans'][-1]['summary']}", file=sys.stderr)
         return rate / best, "| " + " | ".join(map(str, cells)) + " |"
@@ -232,4 +240,5 @@ def main() -> int:
     return int(min(parts) < 0.75)
 
 
-sys.exit(main())
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,6 +1,7 @@
 """Checks the promises of PROMISES.md from outside. Exits with 1 if one is broken, and with 2 if a run gave no verdict."""
 
 import argparse
+import itertools
 import json
 import os
 import random
@@ -13,8 +14,9 @@ import tempfile
 import threading
 import traceback
 from collections import Counter, defaultdict
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
+from types import SimpleNamespace
 
 import absences  # noqa: F401 (it adds its scenes)
 import homes  # noqa: F401 (it adds its scenes)
@@ -23,24 +25,33 @@ import probations  # noqa: F401 (it adds its scenes)
 import record
 import restarts  # noqa: F401 (it adds its scenes)
 import spoil
-import upgrades  # noqa: F401 (it adds its scenes)
 import upkeep  # noqa: F401 (it adds its scenes)
 import waivers  # noqa: F401 (it adds its scenes)
+from beams import BeamJudge
 from gateways import ARRAY_SCENES, ArrayJudge, ArrayTrial
 from judge import Judge
 from losses import LOSS_JUDGES
-from machine import NEXT
+from machine import NEXT, OLD
+from nights import NightJudge, NightTrial
 from racks import CHAIN_SCENES, ChainJudge, ChainTrial
 from scans import SCAN_SCENES, ScanJudge, ScanTrial
 from scenes import SCENES, draw
+from successors import SuccessorJudge
 from trial import Trial
+from upgrades import OneStopTrial
 
 HERE = Path(__file__).absolute().parent
-ROTA = [name for name in [*SCENES, "storm", "storm"] if NEXT or name != "upgrade"]
+LEFT_OUT = ["upgrade"] * (not NEXT) + ["one_stop"] * (not OLD)
+ROTA = [name for name in [*SCENES, "storm", "storm"] if name not in LEFT_OUT]
+# The longest come first. Those of the second list time their switches, and so get four cores each.
+TOUR = """given_up_input suppliers home_storm beam_storm long_beams stirred storm archive probation scan_storm
+drives successors successors late_home bad_home relay array fast_array turns visit one_stop one_stop schedule moving home_machine
+home_blackout rivals full_store double_loss rack_feed hung""".split()
+TIMED_TOUR = ["bad_plan", "busy_plan", "calm", "backlog", "calm_beams", "scans"]
 TRIALS = dict.fromkeys(ARRAY_SCENES, ArrayTrial) | dict.fromkeys(CHAIN_SCENES, ChainTrial)
-TRIALS |= dict.fromkeys(SCAN_SCENES, ScanTrial)
+TRIALS |= dict.fromkeys(SCAN_SCENES, ScanTrial) | {"schedule": NightTrial, "one_stop": OneStopTrial}
 JUDGES = dict.fromkeys(ARRAY_SCENES, ArrayJudge) | dict.fromkeys(CHAIN_SCENES, ChainJudge)
-JUDGES |= dict.fromkeys(SCAN_SCENES, ScanJudge) | LOSS_JUDGES
+JUDGES |= dict.fromkeys(SCAN_SCENES, ScanJudge) | LOSS_JUDGES | {"schedule": NightJudge, "successors": SuccessorJudge}
 
 
 def play(folder, settings):
@@ -57,8 +68,7 @@ def play(folder, settings):
     os._exit(0)
 
 
-def run(seed):
-    scene = options.scene[seed % len(options.scene)]
+def run(scene, seed):
     pairs = [each.split("=") for each in options.set]
     changes = {
         key: json.loads(value) if re.match(r"\d|true|false|null", value) else value for key, value in pairs
@@ -67,7 +77,9 @@ def run(seed):
         draw(scene, seed) | changes | {"scene": scene, "seed": seed},
         Path(tempfile.mkdtemp(prefix=f"{scene}-{seed}-")),
     )
-    private = ["timeout", "-sKILL", "220", "unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
+    seconds = 150 + max(settings.get("seconds", 0), 70)
+    private = ["timeout", "-sKILL", str(seconds), "unshare", "--pid", "--mount-proc", "--kill-child"]
+    private += ["--net"] * (settings["cluster"] in (None, "up"))
     played = subprocess.run(
         [*private, sys.executable, HERE, "--play", folder, json.dumps(settings)],
         check=False,
@@ -81,7 +93,7 @@ def judge(folder, failure=None):
     """What a run recorded before it failed still counts. Records are kept unless all is well."""
     events, verdict = record.load(folder), None
     try:
-        verdict = JUDGES.get(events[0].scene, Judge)(events)
+        verdict = JUDGES.get(events[0].scene, BeamJudge if events[0].chain else Judge)(events)
     except Exception:  # noqa: BLE001
         failure = failure or traceback.format_exc()
     lines = [
@@ -98,7 +110,13 @@ def judge(folder, failure=None):
     if not (failure or complaints or options.keep or options.judge):
         shutil.rmtree(folder)
     print(f"== {folder}", *lines, sep="\n   ", flush=True)
-    return folder.name.rsplit("-", 1)[0], verdict, failure
+    summary = verdict and SimpleNamespace(kept=verdict.kept, broken=verdict.broken, counts=verdict.counts)
+    return folder.name.rsplit("-", 1)[0], summary, failure
+
+
+def side_by_side(count, work, *arguments):
+    with ProcessPoolExecutor(count) as pool:
+        return list(pool.map(work, *arguments))
 
 
 def report(results):
@@ -107,7 +125,7 @@ def report(results):
         for key, count in verdict.counts.items():
             counts[key] = max(counts[key], count) if key.startswith("worst") else counts[key] + count
     for promise in map(
-        int, re.findall(r"^\| P(\d+) ", (HERE.parent / "promises/PROMISES.md").read_text(), re.MULTILINE)
+        int, re.findall(r"^\| P(\d+) ", (HERE / "PROMISES.md").read_text(), re.MULTILINE)
     ):
         broken = [name for name, verdict in verdicts if verdict.broken.get(promise)]
         tried = sum(bool(verdict.kept.get(promise) or verdict.broken.get(promise)) for _, verdict in verdicts)
@@ -139,15 +157,17 @@ parser.add_argument(
 parser.add_argument(
     "--jobs",
     type=int,
-    default=1,
     help="runs side by side; stalls are fair only with about six cores for each",
+)
+parser.add_argument(
+    "--tour", action="store_true", help="once through the main scenes, on all cores or on --jobs of them: about 10 minutes on eight"
 )
 parser.add_argument("--keep", action="store_true", help="keep the records of good runs too")
 parser.add_argument("--judge", nargs="+", type=Path, metavar="FOLDER", help="only judge these records again")
 # Shows that the judge can fail: it caught every spoiled record. Off because it tests the judge, and not
 # retune. Turn it on after a change to the judge. See journal/promise-check.md.
 parser.add_argument(
-    "--spoil", type=Path, metavar="FOLDER", help="show that this record of `calm` or `salvage` fails when it is spoiled"
+    "--spoil", type=Path, metavar="FOLDER", help="show that this record of `calm`, `calm_beams`, `salvage` or `successors` fails when it is spoiled"
 )
 parser.add_argument("--play", nargs=2, help=argparse.SUPPRESS)
 options = parser.parse_args()
@@ -155,6 +175,15 @@ if options.play:
     play(Path(options.play[0]), json.loads(options.play[1]))
 if options.spoil:
     sys.exit(0 if spoil.all_are_caught(record.load(options.spoil)) else 1)
-with ThreadPoolExecutor(options.jobs) as pool:
-    seeds = range(options.seed, options.seed + (options.runs or len(options.scene)))
-    sys.exit(report(list(pool.map(judge, options.judge) if options.judge else pool.map(run, seeds))))
+if options.judge:
+    sys.exit(report(side_by_side(options.jobs or 1, judge, options.judge)))
+seeds = itertools.count(options.seed)
+if options.tour:
+    if not OLD:
+        parser.error("--tour needs RETUNE_OLD, which names the command of c374c22e")
+    cores = options.jobs or len(os.sched_getaffinity(0))
+    results = side_by_side(cores, run, TOUR, seeds) + side_by_side(max(cores // 4, 1), run, TIMED_TOUR, seeds)
+    sys.exit(report(results))
+seeds = list(itertools.islice(seeds, options.runs or len(options.scene)))
+scenes = [options.scene[seed % len(options.scene)] for seed in seeds]
+sys.exit(report(side_by_side(options.jobs or 1, run, scenes, seeds)))

@@ -4,6 +4,7 @@ import json
 import os
 import queue
 import random
+import re
 import sys
 import threading
 import time
@@ -11,6 +12,7 @@ import zlib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import jobs
 import model
 import numpy as np
 import record
@@ -19,7 +21,7 @@ import retune
 
 def patiently(opening):
     """Opening gives up when no controller has answered for 15 s, as documented."""
-    right = "feed" if role in ("source", "supplier") else "read" if role == "reader" else "cluster"
+    right = "feed" if role in ("source", "supplier", "straggler") else "read" if role == "reader" else "cluster"
     while True:
         try:
             return opening(
@@ -31,35 +33,62 @@ def patiently(opening):
 
 def source(index):
     """Sends what is due. It cannot repeat an earlier life's bytes, so it fills the gap before any strays and opens anew."""
-    width = settings["lanes"] // 2
-    is_column = settings["rectangles"]
-    part = {"half": range(index, index + 1)} if is_column else {"lane": range(index * width, (index + 1) * width)}
+    surplus = 2**61 if is_endless(index) else 777 * index
     host = (folder / f"{name}.host").read_text() if settings["homes"] else None
     while True:
         began = time.monotonic()
-        opened = patiently(lambda cluster: cluster.source("x", host=host, **part))
+        opened = patiently(lambda cluster: cluster.source(job.input, host=host, **job.part(index)))
         life, stray = (
             time.monotonic_ns() // 10**5 % 2**31 + 1,
             min([each.start for each in opened.strays], default=2**62),
         )
         log("opened", source=index, life=life, position=opened.position, began=began)
         threading.Thread(target=note_acknowledgements, args=[opened, index, life], daemon=True).start()
-        while (first := opened.position) < (end := min(stray, int(board["end"]) + 777 * index)):
-            last = min(first + random.randint(1, 2 * model.FRAME), end, int(board["due"]))
+        while (first := opened.position) < (end := min(stray, int(board["end"]) + surplus)):
+            most = random.choice([30, 1000, 2 * model.FRAME]) if board["dribbling"] else 2 * model.FRAME
+            last = min(first + random.randint(1, most), end, int(board["due"]))
             if last <= first:
                 time.sleep(0.01)
                 continue
             log("sent", source=index, life=life, first=first, end=last)
-            tokens = model.samples(first, np.full(last - first, life, np.uint32), width)
-            opened.send(tokens[..., None] if is_column else tokens)
+            opened.send(job.samples(index, life, first, last))
             board[f"sent{index}"] = last
-            if settings["flushes"] and random.random() < 0.005:
+            if board["dribbling"] or settings["flushes"] and random.random() < 0.005:
                 opened.flush()
+                log("flushed", position=opened.position, acknowledged=opened.acknowledged)
         if opened.position < stray:
             log("closing", source=index, position=opened.position)
             opened.close()
             return log("acked", source=index, life=life, position=opened.position)
         opened.flush()
+
+
+def is_endless(index):
+    """Such a source must be told of the stream's end."""
+    return settings["endless"] and index == job.sources - 1
+
+
+def straggler(index):
+    """Sends to a slice after the stream has ended."""
+    try:
+        with patiently(lambda cluster: cluster.source(job.input, **job.part(index))) as opened:
+            opened.send(job.samples(index, 1, 0, 24 * model.FRAME))
+    except retune.ClusterError as error:
+        (folder / f"{name}.error").write_text(str(error))
+
+
+def playback(rate):
+    """Sends the files of samples and of their flags, a quarter of a second at a time. See nights.py."""
+    files = {it: np.load(folder / f"{it}.npy") for it in ("antennas", "arrived")}
+    sources = {it: patiently(lambda cluster: cluster.source(it)) for it in files}  # noqa: B023
+    steps = 4 * len(files["antennas"]) // rate
+    for step in range(1, steps + 1):
+        for it, opened in sources.items():
+            if opened.position < (end := len(files[it]) * step // steps):
+                opened.send(files[it][opened.position : end])
+                time.sleep(0.125)
+    for opened in sources.values():
+        opened.close()
 
 
 def supplier(number):
@@ -96,25 +125,28 @@ def note_acknowledgements(opened, index, life, known=0):
 
 
 def reader(output, best_effort=False):
-    """`who` and `loop` resume at their own index, and the others at their subscription's."""
-    slot, per_token = name if name in record.BOARD else "guest", 1 if output in model.UNSUMMED else model.OVER
-    start = int(board[slot]) // per_token if name in ("who", "loop") else None
-    lanes = {"lane": range(5, 21)} if name == "loop" and settings["sliced"] else {}
+    """`who`, `loop` and `part` resume at their own index, and the others at their subscription's."""
+    slot, per_token = name if name in record.BOARD else "guest", 1 if output in model.UNSUMMED else job.over
+    start = int(board[slot]) // per_token if name in ("who", "loop", "part") else None
+    lanes = job.some if name == "part" or name == "loop" and settings["sliced"] else {}
     opened = patiently(
         lambda cluster: cluster.read(
             output, subscription=slot, start=start, best_effort=best_effort, **lanes
         )
     )
     log("reading", position=opened.position, asked=start, missed=list(opened.missed), best_effort=best_effort)
+    notice = None
     while True:
         while name == "trailing" and board["due"] - board[slot] < settings["trail"] * settings["rate"] * model.FRAME:
             time.sleep(0.02)
-        told = len(opened.missed)
+        told, asked = len(opened.missed), time.monotonic()
         try:
             tokens = next(opened, None)
         except retune.Evicted as error:
             tokens = None
             log("evicted", output=output, position=error.position)
+        if opened.may_differ_from is not None and notice != (notice := (opened.may_differ_from, [*opened.void])):
+            log("told", may_differ_from=opened.may_differ_from, void=opened.void)
         if tokens is None:
             return log("ended", output=output, position=opened.position, missed=opened.missed[told:])
         first, rows = opened.position - len(tokens), np.arange(len(tokens))
@@ -122,7 +154,7 @@ def reader(output, best_effort=False):
             rows = np.flatnonzero(np.r_[True, (tokens[1:] != tokens[:-1]).any(1)])
         if output == "wide":  # It is judged by its checksum. The start of each frame shows where it is cached.
             rows = np.s_[-first % model.FRAME :: model.FRAME]
-        part = slice(5, 21) if lanes else slice(None)
+        part = next((slice(it.start, it.stop) for it in lanes.values()), slice(None))
         log(
             "got",
             output=output,
@@ -132,11 +164,17 @@ def reader(output, best_effort=False):
             data=tokens[rows],
             crc=zlib.crc32(tokens),
             part=part,
+            waited=time.monotonic() - asked,
             withheld=opened.withheld,
             through_state_from=opened.through_state_from,
             missed=opened.missed[told:],
         )
         board[slot] = opened.position * per_token
+        if board["throttled"]:  # To three times the rate, so that a backlog lasts.
+            time.sleep(len(tokens) * per_token / (3 * settings["rate"] * model.FRAME))
+        elif settings["commits"] and random.random() < 0.003:
+            opened.commit()
+            log("committed", position=opened.position)
 
 
 def follower():
@@ -208,9 +246,14 @@ settings, board, log = (
     record.open_board(folder),
     record.open_log(folder, name),
 )
+job = jobs.job_of(settings)
 try:
     globals()[role](*arguments)
 except (retune.Error, ValueError) as error:
+    is_past_the_end = re.search("stream was closed|another source ended this input", str(error))
+    if role == "source" and is_endless(*arguments) and is_past_the_end:
+        log("told of the end")
+        os._exit(0)
     log("raised", error=f"{type(error).__name__}: {error}")
     print(error, flush=True)
     os._exit(1)  # A follower's other thread would keep it alive.

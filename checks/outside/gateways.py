@@ -23,7 +23,7 @@ from salvage import Salvage, Sent  # noqa: E402
 
 ANTENNAS, HEAP, STRETCH, RATE, PORT = 8, 2048, 64, 50_000, 7148
 PAIRS = [["gateway0", "gateway1"], ["gateway2", "gateway3"]]
-ARRAY_SCENES = ("array", "pooling", "skewed", "dark_antenna", "turns")
+ARRAY_SCENES = ("array", "pooling", "skewed", "dark_antenna", "turns", "fast_array")
 PROGRAM = f"""frame = 4096
 [parameters]
 sample_rate = {RATE}
@@ -48,11 +48,13 @@ def voltages(heap, is_packable=True):
 
 class ArrayTrial(Trial):
     def begin(self):
-        (self.folder / "array.toml").write_text(PROGRAM)
+        is_fast = "declared_rate" in vars(self.settings)
+        rate = self.settings.declared_rate if is_fast else RATE
+        (self.folder / "array.toml").write_text(PROGRAM.replace(f"sample_rate = {RATE}", f"sample_rate = {rate}"))
         self.readers = self.holders = ["samples", "flags"]
         flags = [f"--subscription={name}={name}" for name in self.readers]
         assert self.order("submit", self.folder / "array.toml", *flags).ok, "the program was refused"
-        self.start_array(__file__, "keys/feed.toml" if self.settings.credentials else "cluster.toml")
+        self.start_array(__file__, "keys/feed.toml" if self.settings.credentials else "cluster.toml", "--playback" * is_fast)
 
     def start_array(self, script, cluster_file, options=""):
         """Starts the gateways, and then the readers and the digitisers, which `script` plays."""
@@ -149,6 +151,14 @@ def array(t):
             t.await_listening(victim, skipped)
         time.sleep(1)
     t.record_salvage()
+
+
+@scene(wait=1, nodes=4, tune=True, seconds=50, declared_rate=2**30)
+def fast_array(t):
+    """As `array`, for the playback of an array so fast that each gateway reads its socket on several threads."""
+    threads = [it.read_text() for it in Path(f"/proc/{t.gateways()[0].pid}/task").glob("*/comm")]
+    assert threads.count("reader\n") > 1, "several readers need four cores or more"
+    array(t)
 
 
 @scene(wait=[0.2, 1], nodes=4, tune=True, seconds=70)
@@ -274,7 +284,9 @@ class ArrayJudge(Judge):
         )
 
     def may_be_salvaged(self):
-        """The heaps that need not be in the stream, with their antennas."""
+        """The heaps that need not be in the stream, with their antennas. Timely heaps are promised only under a true rate."""
+        if self.settings.scene == "fast_array":
+            return {(e.heap, antenna) for e in self.events["heap"] for antenna in range(ANTENNAS)}
         unlinked = {heap for e in self.events["unlinked"] for heap in e.heaps}
         return {(e.heap, e.antenna) for e in self.events["unshared"] if e.heap in unlinked}
 
@@ -309,7 +321,7 @@ class ArrayJudge(Judge):
             unsaved = [antenna for antenna in lost if (e.heap, antenna) not in saved]
             self.rule([100] * bool(salvage), not unsaved, f"heap {e.heap} of antennas {unsaved} is neither stored nor salvaged", e)
             self.rule(
-                [11, 79, 81],
+                [11, 79, 81] + [258] * (self.settings.scene == "turns"),
                 not lost,
                 f"heap {e.heap} of antennas {lost} was sent to a sound gateway, and is zeros; not salvaged: {unsaved}",
                 e,

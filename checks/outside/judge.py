@@ -5,9 +5,12 @@ import re
 import zlib
 from collections import defaultdict
 
+import jobs
 import model
 import numpy as np
-from model import OVER
+import pace
+
+TIMED = ("who", "plain", "loop", "part")
 
 
 def number(pattern, text):
@@ -28,7 +31,8 @@ class Judge:
             if anew < event.time < over or event.kind in ("settings", "expected", "peak", "exit"):
                 self.events[event.verb if event.kind == "order" else event.kind].append(event)
         self.settings, self.faults = self.events["settings"][0], self.events["fault"]
-        started = next(e.time for e in self.events["submit"] if e.ok)
+        self.job = jobs.job_of(vars(self.settings))
+        started = next((e.time for e in self.events["submit"] if e.ok), 0)
         self.statuses = [(e, json.loads(e.said)) for e in self.events["status"] if e.ok and e.began > started]
         for away in self.events["gone back"]:  # See K24.
             self.statuses = [(e, it) for e, it in self.statuses if e.time < away.began or e.began > away.time]
@@ -56,7 +60,7 @@ class Judge:
             self.counts[f"{verb} refused"] = sum(not (e.ok or e.unknown) for e in self.events[verb])
 
     def checks(self):
-        return [self.bits, self.order, self.removals, self.answers, self.fills, self.stalls, self.processes]
+        return [self.bits, self.order, self.removals, self.answers, self.fills, self.stalls, self.pace, self.processes]
 
     def rule(self, promises, holds, complaint, event=None):
         for promise in promises:
@@ -144,16 +148,18 @@ class Judge:
         self.counts["MB of input"] = size * self.settings.lanes * 4 // 10**6
         return owners[: told.sum()] if told.any() else owners
 
-    def tables(self):
-        """The versions of the key, by position. The cluster's last list must agree with what each `set` was told."""
+    def tables(self, table="key"):
+        """A table's versions, by position. The cluster's last list must agree with what each `set` was told."""
         lists = [(e, json.loads(e.said)["version"]) for e in self.events["tables"] if e.ok]
+        lists = [(e, [each for each in versions if each["table"] == table]) for e, versions in lists]
+        updates = [e for e in self.events["set"] if e.table == table]
         listed = (
             [(each["from"], number(r"key(\d+)|$", each["origin"] + " key0")) for each in lists[-1][1]]
             if lists
             else [(0, 0)]
         )
-        returned = {number(r"(\d+)", e.said): e.version for e in self.events["set"] if e.ok}
-        for e in self.events["set"]:
+        returned = {number(r"(\d+)", e.said): e.version for e in updates if e.ok}
+        for e in updates:
             places = [place for place, version in listed if version == e.version]
             if e.ok and lists and e.time < lists[-1][0].began:
                 place = number(r"(\d+)", e.said)
@@ -166,26 +172,33 @@ class Judge:
                 self.rule([52], len(places) <= 1, f"one update acted at {places}", e)
             elif not e.ok and not e.unknown:
                 self.rule([53], not places, f"an update acted after: {e.said}", e)
-            if e.at == 1:
-                self.rule([60], not e.ok, "an update in the past was taken", e)
+            if e.at == 1 or self.settings.fixed:
+                self.rule([60], not e.ok, "an update in the past, or to fixed tables, was taken", e)
         return dict(listed) if lists else {0: 0} | returned
 
-    def bits(self):
+    def reference(self):
+        """The right outputs of the host."""
         expected = model.outputs(owners := self.content(), versions := self.tables(), **vars(self.settings))
         self.wide(model.keyer(owners, versions, **vars(self.settings)), len(owners))
         self.files(owners, expected["plain"])
+        return expected
+
+    def bits(self):
+        expected = self.reference()
+        for e in self.events["flushed"]:
+            self.rule([15], e.acknowledged == e.position, f"a flush to {e.position} returned at {e.acknowledged}", e)
         self.bases = {"plain": 0, "loop": 0}  # The host's sum with which each stream begins.
         for e in self.events["add"]:
             name = f"{e.guest}.out"
             if e.ok:
                 first, start = number(r"from token (\d+)", e.said), number(r"position (\d+)", e.said)
                 expected[name], self.bases[name] = (
-                    model.GUESTS[e.stage][1](expected[e.reads][first:]),
+                    self.job.guest(e.stage, expected[e.reads][first:]),
                     self.bases[e.reads] + first,
                 )
                 self.rule(
                     [63],
-                    e.reads != "plain" or first == -(-start // OVER),
+                    e.reads != "plain" or first == -(-start // self.job.over),
                     f"{name} starts at position {start}, but sum {first}",
                     e,
                 )
@@ -195,7 +208,8 @@ class Judge:
         for e in self.events["got"]:
             if e.output not in model.UNSUMMED:
                 right = expected[e.output][e.first : e.end, e.part]
-                wrong = e.first + np.flatnonzero((e.data[: len(right)] != right).any(1))
+                differs = e.data[: len(right)].view(np.uint32) != right.view(np.uint32)
+                wrong = e.first + np.flatnonzero(differs.any(tuple(range(1, differs.ndim))))
                 promises = (
                     [72]
                     if e.name in self.casuals
@@ -250,11 +264,15 @@ class Judge:
 
     def order(self):
         """Each reader goes on exactly where it was. After a restart it may go back, unless it gave its index."""
-        at, farthest = {}, defaultdict(int)
+        at, farthest, committed = {}, defaultdict(int), defaultdict(int)
         length = min((e.position for e in self.events["closing"]), default=np.inf)
         for e in sorted(
-            self.events["reading"] + self.events["got"] + self.events["ended"], key=lambda e: e.time
+            self.events["reading"] + self.events["got"] + self.events["ended"] + self.events["committed"],
+            key=lambda e: e.time,
         ):
+            if e.kind == "committed":
+                committed[e.name] = e.position
+                continue
             promises = [73] if e.name in self.casuals else [3, 28] + [8] * (8 in self.under_faults)
             for missed in e.missed:
                 self.rule(
@@ -267,7 +285,7 @@ class Judge:
             if e.kind == "reading":
                 self.rule(
                     promises,
-                    e.position <= farthest[e.name] and e.asked in (None, e.position),
+                    committed[e.name] <= e.position <= farthest[e.name] and e.asked in (None, e.position),
                     f"{e.name} resumed at {e.position}",
                     e,
                 )
@@ -283,7 +301,7 @@ class Judge:
             else:
                 until = self.until.get(e.output)
                 end = length if until is None else min(length, until)
-                due = end if e.output in model.UNSUMMED else max(end // OVER - self.bases[e.output], 0)
+                due = end if e.output in model.UNSUMMED else max(self.job.count(end) - self.bases[e.output], 0)
                 holds = (
                     at[e.name] == due or until is not None and self.faults and at[e.name] > due
                 )  # See K28.
@@ -304,7 +322,7 @@ class Judge:
                 if ask.verb == e.verb and vars(ask).get("guest") == vars(e).get("guest")
             )
             acked = min(
-                self.acked_before(source, first.time) for source in (0, 1)
+                self.acked_before(source, first.time) for source in range(self.job.sources)
             )  # A repeat is told what the first one did.
             if e.verb == "stop":
                 unread = acked - max(got.end for got in self.events["got"] if got.output == "who")
@@ -406,14 +424,32 @@ class Judge:
                 e,
             )
 
-    def stalls(self):
-        """From a switch's request until 2 s after it has returned, in runs with no fault, unless the sleeper lost a tenth of it."""
-        switches = [
+    def calm_switches(self):
+        return [
             e
             for e in self.events["switch"] + self.events["add"] + self.events["replace"]
             if (e.ok or "called off" in e.said) and not self.faults and not self.events["exit"]
         ]
-        for name in ("who", "plain", "loop"):
+
+    def pace(self):
+        """The slip and the least rate of each switch that was kept, in the scenes whose input is steady or all stored."""
+        is_behind = self.settings.scene == "backlog"
+        for name in TIMED * (is_behind or "steady" in vars(self.settings)):
+            got = [e for e in self.events["got"] if e.name == name]
+            reached = [e.end * (1 if name == "who" else self.job.over) for e in got]
+            over = min(e.time for e in self.events["ending"])
+            for e in (e for e in self.calm_switches() if e.ok and e.verb == "switch" and got):
+                rate = None if is_behind else self.settings.rate * model.FRAME
+                slip, least = pace.of_switch(got, reached, e.began, e.time, over, rate, self.job.spacing)
+                self.rule([32], slip <= 0.5, f"{name} slipped by {slip:.2f} s: {e.said.strip()}", e)
+                self.rule([32], least >= 0.5, f"{name} fell to {least:.0%} of its rate: {e.said.strip()}", e)
+                for what, figure in ("worst slip, ms", 1000 * slip), ("worst fall in rate, %", 100 - 100 * least):
+                    self.counts[what] = max(self.counts.get(what, 0), int(figure))
+
+    def stalls(self):
+        """From a switch's request until 2 s after it has returned, in runs with no fault, unless the sleeper lost a tenth of it."""
+        switches = self.calm_switches()
+        for name in TIMED:
             times = np.array([e.time for e in self.events["got"] if e.name == name] or [0])
             late = np.zeros(len(times) - 1, bool)
             for e in self.events["overslept"]:
@@ -433,7 +469,10 @@ class Judge:
                     since = np.maximum(
                         since, acks[np.searchsorted(acks[:, 0], ends).clip(max=len(acks) - 1), 1]
                     )
-            gaps = np.where(late, 0, times[1:] - since - 1 / self.settings.rate)
+            natural = self.job.spacing / model.FRAME / self.settings.rate
+            if self.settings.scene == "backlog":  # The reader paces itself, and no output waits for its input.
+                since, natural = times[1:] - [e.waited for e in self.events["got"] if e.name == name][1:], 0
+            gaps = np.where(late, 0, times[1:] - since - natural)
             for e in switches * (len(times) > 1):
                 stall = gaps[(times[1:] > e.began) & (times[:-1] < e.time + 2)].max(initial=0)
                 self.rule(
@@ -445,7 +484,7 @@ class Judge:
                 self.counts["worst stall, ms"] = max(self.counts.get("worst stall, ms", 0), int(stall * 1000))
 
     def processes(self):
-        for what, promise in ("memory", 75), ("disk", 76):
+        for what, promise in [("memory", 75), ("disk", 76)] * (not self.settings.cluster):
             e = max((e for e in self.events["peak"] if e.what == what), key=lambda e: e.mib / e.allowed)
             self.rule(
                 [promise], e.mib <= e.allowed, f"{e.node} took {e.mib} MiB of {what}, of {e.allowed:.0f}", e

@@ -112,7 +112,7 @@ def mirrors(t: Trial) -> None:
 
 
 def rescues(t: Trial) -> int:
-    return t.order("why", seconds=3).said.count("give up their shards")
+    return t.order("why", seconds=3).said.count("The slow nodes")
 
 
 @scene(**HEAVY_STATE, tune=True, etcd=False, how=["processor", "link"])

@@ -17,7 +17,7 @@ from turns import moving_slice
 
 import retune
 
-PROMISES = [2, 26]
+PROMISES = [2, 26, 261, 262]
 SECONDS_TO_RESUME = 5
 
 
@@ -37,6 +37,20 @@ def is_withheld(got) -> np.ndarray:
 
 def given_up(t: Trial) -> list[dict]:
     return t.latest["run"].get("losses") or []
+
+
+def replace_the_expelled(t: Trial) -> None:
+    """As the manual says: under a new name, with an empty folder."""
+    listed = t.states()
+    for at, old in enumerate(t.nodes):
+        if old not in listed:
+            t.machine.kill(old)
+            t.nodes[at] = new = f"{old}b"
+            t.machine.hosts[new] = new
+            t.machine.start_node(new)
+            for source in [name for name, home in t.homes.items() if home == old]:
+                t.move(source, new)
+    eventually(lambda: t.states().keys() == set(t.nodes), 15)
 
 
 @scene(
@@ -61,14 +75,14 @@ def double_loss(t: ChainTrial) -> None:
         t.log("struck", sent=sent)
         for node in home, worker:
             t.for_good("lost_disk", [node])
-    t.expect(PROMISES, eventually(lambda: t.output() > sent, 40), "output passes the loss with no person")
+    t.expect([260], eventually(lambda: t.output() > sent, 40), "output passes the loss with no person")
     files = [
         (t.machine.data / node / "blocks").read_bytes() for node in t.nodes if node not in (home, worker)
     ]
     is_lost = lost_tokens(given_up(t), "antennas", 2 * sent, ANTENNAS)
     for heap, half in np.argwhere(is_lost[::HEAP, ::4]):
         mark = voltages(heap, False)[-4:, 4 * half : 4 * half + 4].tobytes()
-        t.expect(PROMISES, not any(mark in it for it in files), f"no node has heap {heap} of half {half}")
+        t.expect([259], not any(mark in it for it in files), f"no node has heap {heap} of half {half}")
     mark = voltages(sent // HEAP, False)[-4:, :4].tobytes()
     assert is_lost[sent].any() or any(mark in it for it in files), (
         "the search cannot find a heap that is stored"
@@ -148,6 +162,7 @@ def given_up_input(t: Trial) -> None:
         "file", [*t.machine.retune, "read", "loop", "--to", recording, "--subscription", "loop_file"]
     )
     for is_last in False, True:
+        replace_the_expelled(t)
         t.expect([17], eventually(t.is_all_clear, 40), "repair ends within 40 s")
         time.sleep(t.dice.uniform(1, 3))
         victims, before = [t.nodes[is_last], t.dice.choice(t.nodes[2:])], len(given_up(t))
@@ -173,7 +188,9 @@ def given_up_input(t: Trial) -> None:
             with t.fault("killed", [t.dice.choice([*t.readers, "file", *t.controllers])]):
                 time.sleep(t.dice.uniform(0, 0.5))
             time.sleep(t.dice.uniform(0.3, 1.5))
-        t.expect([37], eventually(lambda at=sent: t.output() > at, 30), "output passes the loss within 30 s")
+        t.expect(
+            [37, 260], eventually(lambda at=sent: t.output() > at, 30), "output passes the loss within 30 s"
+        )
     t.finish([37])
     if t.expect([84], eventually(lambda: t.machine.processes["file"].poll() == 0, 30), "the recording ends"):
         replay(t, recording)
@@ -189,7 +206,7 @@ def replay(t: Trial, recording: Path) -> None:
     files = ["--input", f"x={samples}", "--output", f"loop={again}", "--losses", recording]
     answer = t.order("reference", t.folder / "host.toml", *files)
     is_same = answer.ok and np.array_equal(np.load(again), np.load(recording))
-    t.expect([84], is_same, f"the reference gives the recording's bits: {answer.said}")
+    t.expect([84, 262], is_same, f"the reference gives the recording's bits: {answer.said}")
 
 
 class LossJudge(Judge):

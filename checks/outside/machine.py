@@ -7,6 +7,7 @@ import contextlib
 import fcntl
 import glob
 import hashlib
+import json
 import os
 import re
 import shutil
@@ -20,9 +21,11 @@ from pathlib import Path
 
 RETUNE = os.environ.get("RETUNE", "retune")
 NEXT = os.environ.get("RETUNE_NEXT")  # See upgrades.py.
+OLD = os.environ.get("RETUNE_OLD")  # The command of c374c22e.
 SHIM = Path(__file__).absolute().parents[2] / "tests/kit/shims/faulty_disk.c"
 CLOCK = Path(__file__).absolute().with_name("stepped_clock.c")
 EXT4_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
+FREEZE, THAW = 0xC0045877, 0xC0045878
 
 
 def shell(line, text=None):
@@ -47,18 +50,19 @@ def has_failed(process, seconds):
 
 
 class Machine:
-    def __init__(self, folder, log, nodes, etcd, memory, disk, clocks, credentials, hosts, power, racks, **_):
+    def __init__(self, folder, log, nodes, etcd, memory, disk, clocks, credentials, hosts, power, racks, old, drives, **_):
         self.allowances, self.clocks = (
             defaultdict(lambda: {"memory": memory << 20, "disk": disk << 20}),
             clocks,
         )
         self.folder, self.data, self.log = folder, folder / "data", log
         self.ids, self.commands, self.processes, self.links, self.peaks = {}, {}, {}, {}, {}
-        self.lock, self.upgraded = threading.RLock(), set()
+        self.lock, self.upgraded, self.is_old = threading.RLock(), set(), old
         self.nodes = [f"node{index}" for index in range(nodes)]
         self.hosts = {name: f"host{index % (hosts or nodes)}" for index, name in enumerate(self.nodes)}
         # Nodes of one host are a rack if each has an address of its own, and otherwise one machine.
         self.lodgers = {} if racks else {it: self.nodes[at % hosts] for at, it in enumerate(self.nodes)}
+        self.drives = defaultdict(lambda: [f"drive{index}" for index in range(drives)] if drives > 1 else [""])
         self.members = [f"etcd{index}" for index in range(3 * etcd)]
         self.controllers = [f"controller{index}" for index in range(3 if etcd else 1)]
         shell(f"mkdir {self.data} && mount -t tmpfs none {self.data} && ip link set lo up mtu 9000")
@@ -96,7 +100,7 @@ class Machine:
                 ],
             )
         for name in self.controllers:
-            folders = ["--dir", self.data / name, "--no-mirror"]
+            folders = ["--dir", self.data / name]
             store = ["--etcd", self.etcd] if etcd else folders
             self.start(
                 name,
@@ -118,7 +122,7 @@ class Machine:
     def make_credentials(self):
         """Writes a file for each right, and returns a member's, less its list of controllers."""
         addresses = ",".join(f"{self.address(name)}:7400" for name in self.controllers)
-        shell(f"{RETUNE} init --dir {self.folder}/keys --controllers {addresses}")
+        shell(f"{self.binary('operator')} init --dir {self.folder}/keys --controllers {addresses}")
         return re.sub(r"controllers = \[[^]]*\]", "", (self.folder / "keys/cluster.toml").read_text())
 
     def id(self, name):
@@ -137,18 +141,19 @@ class Machine:
 
     def start_node(self, name):
         allowances = " ".join(f"--{what} {size}" for what, size in self.allowances[name].items())
+        folders = " ".join(f"--dir {self.data / name / drive}" for drive in self.drives[name])
         port = 7500 + self.id(name) if self.lodgers else 7401
         self.start(
             name,
             [
                 *self.retune,
-                *f"node --name {name} --host {self.hosts.get(name, name)} --dir {self.data / name} "
+                *f"node --name {name} --host {self.hosts.get(name, name)} {folders} "
                 f"--cores 1 --listen {self.address(name)}:{port} {allowances}".split(),
             ],
         )
 
     def binary(self, name):
-        return f"{NEXT}/retune" if name in self.upgraded else RETUNE
+        return OLD if self.is_old else f"{NEXT}/retune" if name in self.upgraded else RETUNE
 
     def start(self, name, command=None):
         is_shimmed = name in self.nodes or self.clocks and name.startswith(("controller", "gateway"))
@@ -157,7 +162,8 @@ class Machine:
             "DISK_FLAGS": f"{self.data / name}",
             "SHIM_HITS": "/dev/null",
         }
-        environment = os.environ | {"NO_COLOR": "1", "RUST_BACKTRACE": "0"} | (shim if is_shimmed else {})
+        environment = os.environ | {"NO_COLOR": "1", "RUST_BACKTRACE": "0", "RETUNE_NO_MIRROR": "1"}
+        environment |= shim if is_shimmed else {}
         environment |= {"PYTHONPATH": f"{NEXT}/python"} if name in self.upgraded else {}
         with self.lock, open(self.folder / f"{name}.log", "a") as log:
             self.commands[name] = command or self.commands[name]
@@ -170,6 +176,9 @@ class Machine:
                 group=self.id(name),
                 start_new_session=True,
             )
+
+    def pids(self):
+        return {name: process.pid for name, process in list(self.processes.items())}
 
     def kill(self, *names):
         with self.lock:
@@ -188,6 +197,9 @@ class Machine:
             self.start(name)
             process = self.processes.pop(name)
         return has_failed(process, seconds)
+
+    def blocks(self, node):
+        return [self.data / node / drive / "blocks" for drive in self.drives[node]]
 
     def fingerprint(self, node):
         files = [path for path in (self.data / node).rglob("*") if path.is_file()]
@@ -218,7 +230,7 @@ class Machine:
                             self.peak(
                                 name, "memory", (int(kib["VmHWM"]) - int(kib["RssFile"])) >> 10
                             )  # Less the mapped code.
-                            self.peak(name, "disk", (self.data / name / "blocks").stat().st_blocks >> 11)
+                            self.peak(name, "disk", max(path.stat().st_blocks for path in self.blocks(name)) >> 11)
 
     def watch_cores(self):
         """Notes each second the largest share of it that a thread of ours was ready to run, and got no core."""
@@ -311,6 +323,14 @@ class Machine:
         for name in names:
             self.start(name)
 
+    def frozen(self, _):
+        """Every write waits, of the nodes and the control store alike. It needs the setting `power`."""
+        handle = os.open(self.data, os.O_RDONLY)
+        fcntl.ioctl(handle, FREEZE)
+        yield
+        fcntl.ioctl(handle, THAW)
+        os.close(handle)
+
     def shrunk(self, names, mib):
         self.restart_with(names[0], memory=mib << 20)
         yield
@@ -353,21 +373,95 @@ class Machine:
         yield
         flag.unlink()
 
+    def back_up(self, name):
+        for _ in self.paused([name]):
+            shell(f"rm -rf {self.data / name}.copy && cp -a --sparse=always {self.data / name} {self.data / name}.copy")
+
     def lost_disk(self, names, old=False):
         folder, copy = self.data / names[0], self.data / f"{names[0]}.copy"
         if old and not copy.exists():  # Later faults put back the same copy, which is then older still.
-            for _ in self.paused(names):
-                shell(f"cp -a --sparse=always {folder} {copy}")
+            self.back_up(names[0])
             time.sleep(1)
         for _ in self.killed(names):
             shutil.rmtree(folder)
             shell(f"cp -a --sparse=always {copy} {folder}" if old else "true")
             yield
 
+    def changed_drive(self, names, drive, how):
+        """The node is killed, and one of its drives comes back empty or old, or is removed. Or one is added."""
+        (name,), folder = names, self.data / names[0] / drive
+        if how == "old":
+            self.back_up(name)
+            time.sleep(2)
+        self.kill(name)
+        if how == "added":
+            self.drives[name].insert(0, f"drive{time.monotonic_ns()}")
+        else:
+            shutil.rmtree(folder)
+        if how == "removed":
+            self.drives[name].remove(drive)
+        if how == "old":
+            shell(f"cp -a --sparse=always {self.data / name}.copy/{drive} {folder}")
+        yield
+        self.drives[name].reverse()
+        self.start_node(name)
+
     def flipped_bits(self, names):
         for _ in self.paused(names):
-            with open(self.data / names[0] / "blocks", "r+b") as file:
+            with open(self.blocks(names[0])[0], "r+b") as file:
                 for offset in range(100_003, file.seek(0, os.SEEK_END), 300_007):
                     if any(byte := os.pread(file.fileno(), 1, offset)):
                         os.pwrite(file.fileno(), bytes([byte[0] ^ 16]), offset)
+        yield
+
+
+class Visitor(Machine):
+    """Runs only clients, on the cluster of a file. With `cluster=up`, that is one which `retune up` makes."""
+
+    def __init__(self, folder, log, cluster, nodes, etcd, **_):
+        self.folder, self.data, self.log = folder, folder / "data", log
+        self.ids, self.commands, self.processes = {}, {}, {}
+        self.lock, self.upgraded, self.is_old, self.clocks = threading.RLock(), set(), False, False
+        if cluster == "up":
+            shell(f"mkdir {self.data} && mount -t tmpfs none {self.data} && ip link set lo up")
+            shell("mount -t tmpfs none /dev/shm")
+            self.options = [f"--nodes={nodes}", "--cores=1", "--memory=512MiB", "--disk=256MiB", *["--etcd"] * etcd]
+            assert not (complaint := self.up()), complaint
+            cluster = self.data / "cluster.toml"
+        for index in "", 0, 1, 2:
+            shutil.copy(cluster, folder / f"cluster{index}.toml")
+        self.retune = [RETUNE, "-c", folder / "cluster.toml"]
+        status = json.loads(subprocess.check_output([*self.retune, "status", "--json"]))
+        self.nodes = [node["name"] for node in status["nodes"]]
+        self.controllers, self.members = ["controller0"], []
+        for watch in self.supervise, self.watch_cores:
+            threading.Thread(target=watch, daemon=True).start()
+
+    def up(self):
+        """Starts what is down, and gives its complaint, if it has one."""
+        words = [RETUNE, "up", "--dir", self.data, *self.options]
+        done = subprocess.run(words, capture_output=True, text=True, check=False)
+        return done.stderr if done.returncode else ""
+
+    def started_by_up(self):
+        """The ids of its processes, by name."""
+        found = defaultdict(list)
+        for entry in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                words = (entry / "cmdline").read_text().split("\0")
+                if "--name" in words and any(word.startswith(f"{self.data}/") for word in words):
+                    found[words[words.index("--name") + 1]].append(int(entry.name))
+        return found
+
+    def pids(self):
+        return {name: pids[0] for name, pids in self.started_by_up().items()}
+
+    def crashed(self, names, emptied):
+        for name in names:
+            for pid in self.started_by_up()[name]:
+                os.kill(pid, signal.SIGKILL)
+        while self.started_by_up().keys() & set(names):
+            time.sleep(0.05)
+        for name in emptied:
+            shutil.rmtree(self.data / name)
         yield

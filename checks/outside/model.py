@@ -27,6 +27,19 @@ def toil(x: Read(u32["lane"]), y: Write(u32["lane"]), turns: int = 1):
 """
 SLOW_TURNS = 3_000_000
 
+STIR = f"""from retune.language import Read, State, Write, stage, u32
+@stage(independent="lane")
+def mix(fresh: Read(u32["lane"]), back: Read(u32["lane"]), y: Write(u32["lane"]), total: State(u32["lane"])):
+    total = total + fresh[0] + back[0]
+    y[0] = total ^ (total >> 13)
+@stage(independent="lane")
+def loop(x: Read(u32["lane"], pop={OVER}), y: Write(u32["lane"])):
+    total = u32(0)
+    for t in range({OVER}):
+        total += x[t]
+    y[0] = total
+"""
+
 # A guest reads one stream of sums. Only `scale` has no state, and `slow` costs several times what the nodes can compute.
 GUESTS = {
     "accumulate": (
@@ -56,12 +69,14 @@ def toiled(tokens, turns):
     return tokens * np.uint32(3) * factor + offset
 
 
-def write_programs(folder, lanes, turns, state, readers, trails, toil, rectangles, **_):
+def write_programs(folder, lanes, turns, state, readers, trails, toil, rectangles, stirred, **_):
     """Two sources feed half of the lanes each. `who` repeats the first lane of each half, which names its sender."""
     token, wrap = f'"u32[lane={lanes}]"', 'overflow = "wrap"'
     # With `rectangles` each source owns a column of the input, and two stages put the lanes in their usual order.
     shape, x = (f'"u32[row={lanes // 2}, half=2]"', "flat") if rectangles else (token, "x")
     back = f'kind = "toil.py", turns = {toil}' if toil else f'kind = "scale", by = 3, {wrap}'
+    mix = 'kind = "stir.py"' if stirred else f'kind = "add", {wrap}'
+    loop = 'kind = "stir.py"' if stirred else f'kind = "sum", over = {OVER}, {wrap}'
     stages = rectangles * [
         'turned = { kind = "transpose", from = "x", axes = ["half", "row"] }',
         f'flat = {{ kind = "reshape", from = "turned", axes = ["lane={lanes}"] }}',
@@ -70,9 +85,9 @@ def write_programs(folder, lanes, turns, state, readers, trails, toil, rectangle
         f'who = {{ kind = "select", from = "{x}", axis = "lane", indices = [0, {lanes // 2}] }}',
         f'plain = {{ kind = "sum", from = "keyed", over = {OVER}, {wrap} }}',
     ] + state * [
-        f'mix = {{ kind = "add", from = ["keyed", {{ stream = "back", delay = {DELAY}, token = {token} }}], {wrap} }}',
+        f'mix = {{ {mix}, from = ["keyed", {{ stream = "back", delay = {DELAY}, token = {token} }}] }}',
         f'back = {{ {back}, from = "mix" }}',
-        f'loop = {{ kind = "sum", from = "mix", over = {OVER}, {wrap} }}',
+        f'loop = {{ {loop}, from = "mix" }}',
     ]
     outputs = [f'{name} = "{name}"' for name in ["who", "plain"] + state * ["loop"]]
     outputs += ['wide = "keyed"'] * ("wide" in [*readers.split(","), trails])
@@ -90,6 +105,7 @@ def write_programs(folder, lanes, turns, state, readers, trails, toil, rectangle
     (folder / "host.toml").write_text("\n".join(lines))
     (folder / "keyed.py").write_text(STAGE)
     (folder / "toil.py").write_text(TOIL)
+    (folder / "stir.py").write_text(STIR)
     for kind, (stage, _) in GUESTS.items():
         (folder / f"{kind}.toml").write_text(
             f'[inputs]\nfeed = {token}\n[stages]\n{stage}\n[outputs]\nout = "out"\n'
@@ -129,17 +145,21 @@ def keyer(owners, versions, lanes, turns, **_):
     return keyed
 
 
-def outputs(owners, versions, lanes, turns, toil, start=0, **_):
-    """Those of a program that reads the input from `start` on."""
+def outputs(owners, versions, lanes, turns, toil, stirred, start=0, restart=0, **_):
+    """Those of a program that reads the input from `start` on. Without toil, the loop may begin again from zeros at `restart`."""
     keyed = keyer(owners, versions, lanes, turns)
     length, step = max(len(owners) - start, 0) // OVER * OVER, DELAY // OVER * OVER
     plain, loop = np.zeros((2, length // OVER, lanes), np.uint32)
-    back = np.zeros((DELAY, lanes), np.uint32)
+    back, total = np.zeros((DELAY, lanes), np.uint32), np.uint32(0)
     for first in range(0, length, step):
         end = min(first + step, length)
         tokens = keyed(start + first, start + end)
         plain[first // OVER : end // OVER] = tokens.reshape(-1, OVER, lanes).sum(1, np.uint32)
+        tokens[: max(restart - first, 0)] = 0
         tokens += back[: end - first]
+        if stirred:
+            totals = np.cumsum(tokens, axis=0, dtype=np.uint32) + total
+            tokens, total = totals ^ totals >> 13, totals[-1]
         loop[first // OVER : end // OVER] = tokens.reshape(-1, OVER, lanes).sum(1, np.uint32)
         back = np.vstack([back[end - first :], toiled(tokens, toil)])
     return {"plain": plain, "loop": loop}

@@ -27,6 +27,7 @@ BOARD = [
 BOARD += ["samples", "flags", "gateway0", "gateway1", "gateway2", "gateway3"]  # See gateways.py.
 BOARD += ["beams", "real", "delayed"]  # See racks.py.
 BOARD += ["wide"]  # See absences.py.
+BOARD += ["sent2", "sent3", "acked2", "acked3", "part", "dribbling", "throttled"]  # See beams.py.
 
 
 def open_board(folder):

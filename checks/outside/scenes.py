@@ -7,6 +7,7 @@ import threading
 import time
 
 import numpy as np
+from model import FRAME
 from trial import background, eventually
 
 SCENES = {}
@@ -49,6 +50,14 @@ def draw(name, seed):
         "racks": True,
         "toil": 0,
         "rectangles": False,
+        "stirred": False,
+        "chain": None,
+        "fixed": False,
+        "commits": False,
+        "endless": False,
+        "old": False,
+        "drives": 1,
+        "cluster": None,
     }
     dice = random.Random(seed)
     return {
@@ -119,6 +128,20 @@ def rage(t, dice, until, busy, loss):
 def storm(t):
     """Overlapping faults that heal, aimed inside switches, while tables change and guests come and go."""
     t.operate("switches", "updates", *["guests"] * (t.settings.chains is not None))
+    weather(t)
+    t.finish([37])
+
+
+def squall(t, seconds):
+    """`tempo` series of faults, side by side."""
+    until, busy, loss = time.monotonic() + seconds, {}, threading.Lock()
+    dice = [random.Random(f"{t.settings.seed} {number}") for number in range(t.settings.tempo)]
+    for thread in [background(rage, t, each, until, busy, loss) for each in dice]:
+        thread.join()
+
+
+def weather(t):
+    """The faults of a storm, and the recovery from them."""
     busy, loss = {}, threading.Lock()
     for half in range(2):
         until = time.monotonic() + t.settings.seconds / 2
@@ -130,7 +153,6 @@ def storm(t):
                 time.sleep(1)
     t.expect([37, 38, 39, 40], t.flows(), "output flows within 30 s of the last fault")
     t.expect([17, 58], eventually(t.is_all_clear, 15), "status is all clear after the storm")
-    t.finish([37])
 
 
 @scene(
@@ -150,7 +172,7 @@ def tight(t):
     storm(t)
 
 
-@scene(rate=40, readers=["who,plain,loop", "who,plain,loop,trailing"])
+@scene(rate=40, readers=["who,plain,loop", "who,plain,loop,trailing"], steady=True)
 def calm(t):
     """Switches, updates and guests under load, with no fault."""
     t.operate("switches", "updates", "guests")
@@ -257,6 +279,8 @@ def full_store(t):
             eventually(lambda: "full" in " ".join(t.latest["waiting_for"]), 60),
             "status says that the store is full",
         )
+        run = eventually(t.status, 15)["run"]
+        t.expect([6, 76], run["ingested"] < run["limit"] + FRAME, "no block is taken that begins beyond the limit")
         t.for_good("lost_disk", [t.nodes[-1]])
         time.sleep(5)
         lose_another(t, t.nodes[-1])
@@ -491,16 +515,14 @@ def archive(t):
     lanes=32,
     rate=10,
     readers="who,plain,loop",
+    tempo=3,
 )
 def hoard(t):
     """A storm while nobody reads, so that every block is still needed after many repairs and lost disks."""
     readers, t.readers = t.readers, []
     with t.fault("killed", readers):
         t.operate("switches", "updates")
-        until, busy, loss = time.monotonic() + t.settings.seconds, {}, threading.Lock()
-        dice = [random.Random(f"{t.settings.seed} {number}") for number in range(3)]
-        for thread in [background(rage, t, each, until, busy, loss) for each in dice]:
-            thread.join()
+        squall(t, t.settings.seconds)
     t.readers = readers
     t.finish([11, 18, 37])
 

@@ -1,11 +1,15 @@
 """Spoils a good record in one way after another, to show that the judge notices."""
 
 import copy
+import json
+from types import SimpleNamespace
 
 import numpy as np
+from beams import BeamJudge
 from gateways import STRETCH
 from judge import Judge
 from racks import ChainJudge
+from successors import SuccessorJudge
 
 
 def middle(events, kind, **fields):
@@ -102,9 +106,81 @@ CHAIN_SPOILS = {
 }
 
 
+def copy_of(event, **changes):
+    return SimpleNamespace(**vars(event) | changes)
+
+
+def dole_out(events):
+    """No single gap is long, but output crawls for two seconds after a switch."""
+    returned = middle(events, "order", verb="switch", ok=True).time
+    for e in events:
+        if e.kind == "got" and 0 < e.time - returned < 2:
+            e.time = returned + min(5 * (e.time - returned), 2)
+
+
+def delay_a_switch(events):
+    """Its output comes 0.7 s late, and the delays on both sides are as they were."""
+    switch = middle(events, "order", verb="switch", ok=True)
+    for e in events:
+        if e.kind == "got" and switch.began < e.time < switch.time + 0.3:
+            e.time = min(e.time + 0.7, switch.time + 0.7)
+    events.sort(key=lambda e: e.time)
+
+
+def forget_an_acknowledged_sample(events):
+    last = [e for e in events if e.kind == "acked" and e.source == 0][-1]
+    events.append(copy_of(last, kind="opened", life=9, position=last.position - 1))
+
+
+def forget_a_commit(events):
+    first = middle(events, "reading", name="plain")
+    events.append(copy_of(first, kind="committed", time=first.time - 0.01, position=1))
+
+
+def leak(events):
+    usage = {"kind": "usage", "process": "node0", "pid": 1, "memory": 50, "disk": 50}
+    events += [copy_of(events[-1], **usage, files=count) for count in range(100)]
+
+
+def move_an_update(events):
+    for e in events:
+        if e.kind == "order" and e.verb == "tables" and e.ok:
+            listed = json.loads(e.said)
+            listed["version"][len(listed["version"]) // 4]["from"] += 64
+            e.said = json.dumps(listed)
+
+
+BEAM_SPOILS = {
+    "one wrong bit in a beam": (2, change("got", {"name": "plain"}, data=flip_a_bit)),
+    "one wrong bit in a slice": (2, change("got", {"name": "part"}, data=flip_a_bit)),
+    "an update that acts one spectrum late": (2, move_an_update),
+    "a source that goes on before an acknowledged sample": (27, forget_an_acknowledged_sample),
+    "a reader that resumes beyond a gap": (28, change("reading", {"name": "plain"}, position=lambda it: it + 1)),
+    "a reader that resumes before its commit": (28, forget_a_commit),
+    "output that is doled out": (32, dole_out),
+    "a slip": (32, delay_a_switch),
+    "an early end": (29, lambda events: events.remove([e for e in events if e.kind == "got" and e.name == "plain"][-1])),
+    "a leak": (43, leak),
+} | {what: SPOILS[what] for what in ("a gap", "a repeat", "a wrong guest", "a stall in a switch")}
+
+
+def tell_nobody(events):
+    events[:] = [e for e in events if e.kind != "told"]
+
+
+def list_no_resumption(events):
+    for e in events:
+        if e.kind == "order" and e.verb == "status" and e.ok and (status := json.loads(e.said))["run"]:
+            e.said = json.dumps(status | {"run": status["run"] | {"resumed": []}})
+
+
+# These need a record that counts void tokens.
+SUCCESSOR_SPOILS = {"no reader is told": (261, tell_nobody), "no resumption is listed": (26, list_no_resumption)}
+BY_SCENE = {"successors": (SuccessorJudge, SUCCESSOR_SPOILS), "calm": (Judge, SPOILS), "calm_beams": (BeamJudge, BEAM_SPOILS), "salvage": (ChainJudge, CHAIN_SPOILS)}
+
+
 def all_are_caught(events):
-    """It needs a record of the scene `calm` or `salvage`, which have all of these events."""
-    judge, spoils = (ChainJudge, CHAIN_SPOILS) if events[0].scene == "salvage" else (Judge, SPOILS)
+    judge, spoils = BY_SCENE[events[0].scene]
     before, caught = judge(events).broken, []
     for what, (promise, spoil) in spoils.items():
         spoiled = [copy.copy(event) for event in events]

@@ -13,10 +13,11 @@ import zlib
 from pathlib import Path
 from types import SimpleNamespace
 
+import jobs
 import model
 import numpy as np
 import record
-from machine import Machine
+from machine import Machine, Visitor
 
 NEVER = 2**60
 
@@ -42,7 +43,7 @@ class Trial:
             random.Random(settings["seed"]),
         )
         self.log, self.board = record.open_log(folder, "trial"), record.open_board(folder)
-        self.pace, self.latest, self.board["end"] = 1, None, NEVER
+        self.pace, self.last, self.latest, self.board["end"] = 1, NEVER, None, NEVER
         self.quiet, self.switching, self.operators, self.lasting = (
             threading.Event(),
             threading.Event(),
@@ -51,7 +52,8 @@ class Trial:
         )
         self.log("settings", **settings)
         (folder / "settings.json").write_text(json.dumps(settings))
-        self.machine = Machine(folder, self.log, **settings)
+        self.job = jobs.job_of(settings)
+        self.machine = (Visitor if settings["cluster"] else Machine)(folder, self.log, **settings)
         self.nodes, self.controllers, self.members = (
             self.machine.nodes,
             self.machine.controllers,
@@ -79,11 +81,14 @@ class Trial:
         draft.replace(self.folder / f"{source}.host")
 
     def begin(self):
-        """Submits the program, on the disks that a refusal names if need be, and starts its clients."""
+        self.submit()
+        self.start_clients()
+
+    def submit(self):
+        """On the disks that a refusal names, if need be."""
         folder, settings = self.folder, vars(self.settings)
-        model.write_programs(folder, **settings)
         outputs = {"who": "who", "plain": "plain", "loop": "loop", "casual": "plain", "wide": "wide"}
-        outputs["trailing"] = settings["trails"]
+        self.outputs = outputs = outputs | {"part": "plain", "trailing": settings["trails"]}
         self.readers = [
             name for name in settings["readers"].split(",") if name != "loop" or settings["state"]
         ]
@@ -91,10 +96,8 @@ class Trial:
             [name for name in self.readers if name != "casual"],
             ["source0", "source1"],
         )
-        flags = [f"--subscription={name}={outputs[name]}" for name in self.readers] + [
-            "--lead",
-            settings["lead"],
-        ]
+        flags = [f"--subscription={name}={outputs[name]}" for name in self.readers] + self.job.write(folder)
+        flags += ["--fixed-tables"] if settings["fixed"] else ["--lead", settings["lead"]]
         flags += ["--fill-after", settings["fill_after"]] * bool(settings["fill_after"]) + ["--no-tune"] * (
             not settings["tune"]
         )
@@ -108,11 +111,14 @@ class Trial:
                 self.machine.restart_with(name, disk=int(least[1]) * 10**6)
             assert eventually(self.is_all_clear, 30), "the nodes did not return with larger disks"
             time.sleep(2)
+
+    def start_clients(self):
+        settings = vars(self.settings)
         for name in self.readers:
-            self.client(name, "reader", outputs[name], name == "casual")
-        self.sources = [f"source{index}" for index in range(settings["suppliers"] or 2)]
+            self.client(name, "reader", self.outputs[name], name == "casual")
+        self.sources = [f"source{index}" for index in range(settings["suppliers"] or self.job.sources)]
         for index, name in enumerate(self.sources):
-            if index >= 2:
+            if index >= 2 and settings["homes"]:
                 self.move(name, self.nodes[index % len(self.nodes)])
             self.client(name, "supplier" if settings["suppliers"] else "source", index)
         self.client("sleeper", "sleeper")
@@ -135,13 +141,13 @@ class Trial:
         )
 
     def keep_time(self):
-        """Makes input due, at `pace` times the rate. Sources that are held up fall at most ten seconds behind."""
+        """Makes input due, at `pace` times the rate and up to `last`. Sources that are held up fall at most ten seconds behind."""
         speed, before = self.settings.rate * model.FRAME, time.monotonic()
         while not time.sleep(0.01) and self.board["end"] == NEVER:
             before, passed = time.monotonic(), time.monotonic() - before
             most = max(self.board["sent0"], self.board["sent1"]) + 10 * speed
             self.board["due"] = max(
-                self.board["due"], min(self.board["due"] + int(passed * speed * self.pace), most)
+                self.board["due"], min(self.board["due"] + int(passed * speed * self.pace), most, self.last)
             )
         self.board["due"] = NEVER
 
@@ -193,7 +199,7 @@ class Trial:
             or status["unreadable_copies"]
         ):
             return False
-        pids = {name: process.pid for name, process in list(self.machine.processes.items())}
+        pids = self.machine.pids()
         return all(
             node["state"] == "down" or node["pid"] == pids.get(node["name"]) and not node["catching_up"]
             for node in status["nodes"]
@@ -236,6 +242,13 @@ class Trial:
             yield
         self.log("healed", fault=kind, victims=victims)
 
+    def restart(self, name):
+        """Unless another fault has it down."""
+        with self.machine.lock:
+            if name in self.machine.processes:
+                with self.fault("killed", [name]):
+                    pass
+
     def for_good(self, *fault):
         self.lasting.enter_context(self.fault(*fault))
 
@@ -263,16 +276,18 @@ class Trial:
         for version in itertools.count(1):
             if self.quiet.wait(dice.uniform(0.3, 2)):
                 return
-            np.save(path := self.folder / f"key{version}.npy", model.key(version, self.settings.lanes))
+            table, content = self.job.table(version)
+            np.save(path := self.folder / f"key{version}.npy", content)
             earliest = (self.latest["run"] or {}).get("earliest_update") or 0
             at = dice.choice(
                 [None, None, earliest + dice.randrange(50_000), earliest + dice.randrange(50_000), 1]
             )
             self.order(
                 "set",
-                f"key={path}",
+                f"{table}={path}",
                 *["--at", at] * bool(at),
                 through=dice.randrange(3),
+                table=table,
                 version=version,
                 at=at,
             )
@@ -283,7 +298,7 @@ class Trial:
         while not self.quiet.wait(dice.uniform(0.5, 2)):
             added, reads = [], "plain"
             for name in itertools.islice(names, dice.randint(1, 3)):
-                kind = dice.choice(["accumulate", "accumulate", "scale"])
+                kind = dice.choice(self.job.visitors)
                 flags = ["--name", name, "--input", f"feed={reads}", "--subscription", "guest", "--force"]
                 self.switching.set()
                 if self.order(
@@ -339,6 +354,7 @@ class Trial:
     def finish(self, promises, seconds=30):
         """Ends the stream. All output must then come, with no `seconds` at under a quarter of the rate, or `promises` are broken."""
         self.rest_operators()
+        self.log("ending")
         self.board["end"] = max(self.board["sent0"], self.board["sent1"]) + 12_345
         clients = [
             name for name in self.machine.commands if name.startswith(("source", "guest", *self.readers))

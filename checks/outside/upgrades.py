@@ -1,6 +1,7 @@
-"""A rolling upgrade amid faults. `python checks/outside/upgrades.py FOLDER` builds the next release for it.
+"""Upgrades amid faults: from the release that `RETUNE_OLD` names with one stop, and to the next one with none.
 
-That is this source with the edits of checks/upgrade, which change a message. `RETUNE_NEXT` must name the folder.
+`python checks/outside/upgrades.py FOLDER` builds that next release.
+It is this source with the edits of checks/upgrade, which change a message. `RETUNE_NEXT` must name the folder.
 """
 
 import contextlib
@@ -12,9 +13,12 @@ import threading
 import time
 from pathlib import Path
 
-from machine import NEXT, has_failed
+import model
+import numpy as np
+import record
+from machine import NEXT, OLD, has_failed
 from restarts import STORMY
-from scenes import rage, scene
+from scenes import rage, scene, weather
 from trial import Trial, background, eventually
 
 
@@ -102,6 +106,91 @@ def upgrade(t: Trial) -> None:
         time.sleep(1)
     t.expect([143, 145], t.flows() and version(t) > old, "output flows under the new version")
     t.finish([37, 143])
+
+
+class OneStopTrial(Trial):
+    """Begins under the old release, whose only clients are `retune feed` and `retune read`."""
+
+    OLD_SECONDS = 30
+
+    def begin(self) -> None:
+        assert OLD, __doc__
+        self.submit()
+        for name, output in (self.outputs | {"file": "plain"}).items():
+            if name in [*self.readers, "file"]:
+                words = ["read", output, "--to", self.folder / f"{name}.npy", "--subscription", name]
+                self.machine.start(name, [*self.machine.retune, *words])
+        speed = self.settings.rate * model.FRAME
+        for index, name in enumerate(self.sources):
+            tokens, (lanes,) = (
+                self.job.samples(index, 1, 0, self.OLD_SECONDS * speed),
+                self.job.part(index).values(),
+            )
+            np.save(path := self.machine.data / f"{name}.npy", tokens)
+            self.log("opened", source=index, life=1, position=0, began=0)
+            self.log("sent", source=index, life=1, first=0, end=len(tokens))
+            words = ["feed", "x", "--from", path, "--slice", f"lane={lanes.start}..{lanes.stop}"]
+            rate = f"{speed * tokens[0].nbytes // 1000}kB/s"
+            self.machine.start(name, [*self.machine.retune, *words, "--rate", rate])
+
+    def hand_over(self, acknowledged: list[int]) -> None:
+        """Enters the old clients' work in the record, and has the usual ones go on from there."""
+        for index, position in enumerate(acknowledged):
+            self.log("acked", source=index, life=1, position=position)
+            self.board[f"sent{index}"] = self.board["due"] = position
+        for name in self.readers:
+            tokens, log = np.load(self.folder / f"{name}.npy"), record.open_log(self.folder, name)
+            got = {"first": 0, "end": len(tokens), "rows": np.arange(len(tokens)), "part": slice(None)}
+            log("reading", position=0, asked=None, missed=[], best_effort=False)
+            log("got", output=name, data=tokens, missed=[], **got)
+            self.board[name] = len(tokens) * (1 if name == "who" else model.OVER)
+        self.start_clients()
+        self.machine.start("file")
+
+
+@scene(
+    **STORMY | {"seconds": 24},
+    old=True,
+    files=True,
+    lanes=32,
+    state=True,
+    etcd=[True, False],
+    credentials=[True, False],
+    readers="who,plain,loop",
+    how=["stopped", "killed"],
+    overlooked=[True, False],
+)
+def one_stop(t: OneStopTrial) -> None:
+    """The old release is stopped or killed behind a backlog, amid switches and updates. A storm follows under the new."""
+    t.log("at stake", promises=[110, 269])
+    t.operate("switches", "updates")
+    time.sleep(8)
+    t.machine.kill("loop")
+    with t.fault("killed", [t.dice.choice(t.nodes)]):
+        time.sleep(2)
+    time.sleep(t.dice.uniform(0, 4))
+    run = eventually(t.status, 15)["run"]
+    assert run["floor"] > 0, "the old release freed nothing"
+    with t.machine.lock:
+        overlooked = [t.machine.processes.pop(name) for name in t.nodes[: t.settings.overlooked]]
+        for names in [*t.sources, "who", "plain", "file"], t.nodes[t.settings.overlooked :] + t.controllers:
+            for process in [t.machine.processes.pop(name) for name in names]:
+                process.terminate() if t.settings.how == "stopped" else process.kill()
+                has_failed(process, 15)
+        t.machine.is_old = False
+        for name in names:
+            t.machine.start(name)
+    t.hand_over([it["acknowledged"] for it in sorted(run["sources"], key=lambda it: it["range"])])
+    for process in overlooked:
+        is_told = eventually(lambda: "version" in (t.folder / "node0.log").read_text()[-2000:], 30)
+        t.expect([270], is_told and t.states()["node0"] != "up", "an old node is kept out, and says why")
+        has_failed(process, 0)
+        t.machine.start("node0")
+    t.expect([110, 269], t.flows(), "output flows under the new release")
+    weather(t)
+    t.finish([110, 269])
+    if t.expect([84], eventually(lambda: t.machine.processes["file"].poll() == 0, 30), "the recording ends"):
+        t.log("recorded", data=np.load(t.folder / "file.npy"))
 
 
 def build_next_release(folder: Path) -> None:

@@ -175,10 +175,10 @@ def mutations(a):
         if a.right == "read":
             waiting = [b"\1", 5, "what", b"\2", 0, 1, 5, b"\0"]
             at = a.frame * FRAME
-            choices += [beat(2, run, "nobody", *some(0, at, at, at, 1), 0, *some(*waiting))] * 3
+            choices += [beat(2, run, "nobody", *some(0, 0, at, at, at, 1), 0, *some(*waiting))] * 3
         if a.right == "feed":
             choices += [a.request(GATEWAY, *some(0, 1, 0, 1), False, False, *some(7), "", False, 0, 0)]
-            choices += [beat(1, run, *some(0, 1), SECRET, *some(5), True, *some(5), True, *some(0))]
+            choices += [beat(1, run, *some(0, 1), SECRET, *some(5), True, *some(5), 0, True, *some(0))]
         return random.choice(choices)
 
     places = [*a.nodes, a.controller]
@@ -197,7 +197,7 @@ def many_names(a):
 def reader_beat(a, name):
     at = a.frame * FRAME
     waiting = encode(1, at, "w" * 4000, 4096, bytes(4096), 100, 0)
-    return beat(2, a.run, name, 0, at, at, at, a.target["epoch"], 0, waiting)
+    return beat(2, a.run, name, 0, 0, at, at, at, a.target["epoch"], 0, waiting)
 
 
 @shape("read")
@@ -218,7 +218,7 @@ def take_spare_slices(a, count=None):
     lanes = range(1, count or a.target["spare_lanes"])
     replies = a.ask([a.request(OPEN, a.run, 1, lane, lane + 1, False, SECRET) for lane in lanes])
     opened = [fields[-2:] for fields in map(numbers, replies) if fields[2:4] == [0, 3]]
-    a.ask([a.request(ADOPT, a.run, *it, 0, 0, 0, 1 << 40, 0, True, 0, SECRET) for it in opened])
+    a.ask([a.request(ADOPT, a.run, *it, 0, 0, 0, 1 << 40, 0, False, True, 0, SECRET) for it in opened])
     time.sleep(1)
     return opened
 
@@ -288,7 +288,7 @@ def marks_that_wait(a):
     """They claim more than the nodes have, so each is tried again with every tick."""
     (source, incarnation), *_ = take_spare_slices(a)
     tokens = (a.target["limit"] // FRAME) * FRAME
-    many = b"".join(a.request(MARK, a.run, source, incarnation, tokens, "note", True, SECRET) for _ in range(120))
+    many = b"".join(a.request(MARK, a.run, source, incarnation, tokens, "note", True, False, SECRET) for _ in range(120))
     a.crowd([a.controller], 66, lambda _: b"", first=many, pause=0.1)
 
 
@@ -299,7 +299,7 @@ def huge_adoptions(a):
 
     def some(_):
         count = random.randrange(20_000, 30_000)
-        return a.request(ADOPT, a.run, source, incarnation, 0, 0, count, bytes(2 * count), 1 << 40, 0, True, 0, SECRET)
+        return a.request(ADOPT, a.run, source, incarnation, 0, 0, count, bytes(2 * count), 1 << 40, 0, False, True, 0, SECRET)
 
     batch = b"".join(map(some, range(100)))
     a.crowd([a.controller], 60, lambda _: b"", first=batch, pause=0.01)

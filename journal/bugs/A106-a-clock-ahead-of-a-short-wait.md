@@ -6,7 +6,7 @@ It is fixed. It broke P102. The default `--wait` of 0.2 s was not affected.
 
 ## Who found it
 
-[The list of promises](../../checks/promises/PROMISES.md) ruled that the manual's caveat K52 is a bug. Its test first staged it at 69461e10.
+[The list of promises](../../checks/outside/PROMISES.md) ruled that the manual's caveat K52 is a bug. Its test first staged it at 69461e10.
 
 ## How it showed
 

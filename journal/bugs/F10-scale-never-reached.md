@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. [200 machines](../two-hundred-machines.md) sustain 14 GB/s under drift, and fall behind at 26. [1,000](../thousand-machines.md) now sustain 2 GB/s through ten switches. Those runs also showed three faults, which no test shows:
+Open. [200 machines](../last-runs-on-200.md) sustain 19 GB/s under drift, and their switches stall for up to 1 s. [1,000 nodes](../thousand-machines.md) sustain 2 GB/s through ten moves of state, and stall for up to 0.6 s in changes of layout. Earlier runs also showed three faults, which no test shows:
 
 - On 200, [a switch behind 2 TB of backlog](F10-switch-behind-terabytes.md) stalled for 4.6 s.
 - On 200, [a second run on the same nodes](F10-second-run-starts-late.md) began with a delay of 3.5 s, against 0.8 on fresh ones. Restart the nodes of a large cluster between runs.

@@ -21,10 +21,18 @@ It had not passed the cut 30 s later. `status` said that its tokens had been ask
 
 ## Cause
 
-It was not traced. The records show two parts.
+There are three, and the first remains.
 
-- The tuner took 1.3 to 6.6 s to act. In the slowest case it rated the link at 1.5 MB/s.
-- The old plan then stayed in force for about 3 s in all six runs, and output resumed only as it left, or up to 4 s later. So the new owners probably do not start from the snapshot at once, as the manual says they do.
+- **The replay is as long as the snapshot is old.** The loop's carry is 2.3 MB, so snapshots lie 128 frames apart, which is 13 s. In seed 585885, on cores that were not starved, the tuner gave the node up after 1.2 s.
+  The snapshot was then 11 s old, and output came again at 6.0 s. A silent node costs the same replay, so the scene compares two draws of the snapshot's age.
+- **On crowded cores the link was not found.** A node whose processor was named as slow had its link neither tested nor timed. In seed 585887 the tuner blamed a processor at 0.47, and made an ordinary switch over the slow link.
+  In 585889 it named the link only after 80 s. A link is now tested unless the processor is under a quarter of the usual speed, and a full one is blamed first. That was checked only in the tuner's model.
+- **The node came back a second later, and the plan was placed again** in the middle of the replay (585888). The plan now stays.
+
+With the last two mended, seeds 585884 to 585889 gave 5.6, 6.1, 6.3, 6.8 and 4.2 s beside the slow node, against 4.2, 3.5, 3.7, 3.1 and 3.6 s beside the silent one. So three of five still break P128.
+The tuner acted after 1.1 to 1.5 s in each. Seed 585886 was starved, and its state could not be placed.
+
+[A later run of `mirrors`](../promise-check.md#promise-by-promise-on-d2fc5b8f), seed 379001, was still 19 s late 30 s after heavy state had left a slow node. Its cores were starved. It was not traced, and may have another cause.
 
 The wait in `mirrors` looks like a request for output that the slow node has kept on disk, which nobody else is asked to make.
 
@@ -34,4 +42,7 @@ The wait in `mirrors` looks like a request for output that the slow node has kep
 
 ## What was tried and failed
 
-No fix was tried. The first guess was that the replay fetches blocks from the slow node. But the second row has the same waits with a quick way out of that node.
+The first guess was that the replay fetches blocks from the slow node. But the second row has the same waits with a quick way out of that node.
+
+To have the node hand its state over, as a slow processor does, was [worse in the model](../tuner-check.md#handing-state-over) for the slowest links.
+What we would try next is to bound the time of a replay, and not only the traffic of snapshots: let stand-ins keep checkpoints always, as they do while a reader trails.

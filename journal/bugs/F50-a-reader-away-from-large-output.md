@@ -6,7 +6,7 @@ Open. It breaks P120. Every output was exact.
 
 ## Who found it
 
-[The list of promises](../../checks/promises/PROMISES.md) ruled that the manual's caveat K59 is a bug. Its test first staged it at 69461e10.
+[The list of promises](../../checks/outside/PROMISES.md) ruled that the manual's caveat K59 is a bug. Its test first staged it at 69461e10.
 
 ## How it showed
 

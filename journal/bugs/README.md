@@ -10,9 +10,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
-| [A261](A261-unheard-acknowledgements-are-written-over.md) | A successor writes over acknowledged tokens that the leader never heard of |  | [lost.rs](../../crates/sim/tests/main/lost.rs) | Frames that an adoption found are now given up. Nothing tells of the others |
-| [A262](A262-given-up-frames-lengthen-a-stream.md) | Frames that are given up can lengthen a stream |  | [lost.rs](../../crates/sim/tests/main/lost.rs) | No fix was tried |
-| [C263](C263-the-reference-panics-after-a-loss.md) | The reference panics on some amended runs that lost input |  | [lost.rs](../../crates/sim/tests/main/lost.rs) | No fix was tried |
 | [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside one with a damaged database |  | [test_etcd_members.py](../../tests/control/test_etcd_members.py) | A damaged log is mended. To start without a member whose etcd had failed lost a commit |
 | [C115](C115-up-with-an-old-disk-after-a-rejoin.md) | `retune up --etcd` does not come up with an old disk just after another member has rejoined |  | [test_operating_old_etcd.py](../../checks/finds/operating/test_operating_old_etcd.py) | No fix was tried |
 | [C101](C101-a-client-that-missed-many-leaders.md) | A viewer or a Python `Cluster` that has missed about 300 leaders is refused |  | [test_absent_client.py](../../tests/control/test_absent_client.py) | No safe fix is known |
@@ -29,10 +26,10 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C66](C66-lagging-source-after-many-losses.md) | On the smallest disks, a lagging source finds no room after many nodes are lost |  | [room.rs](../../crates/sim/tests/main/room.rs) | A larger reserve mended most of it, but left too much of the disks unused |
 | [C123](C123-up-on-a-full-file-system.md) | `retune up` does not start a cluster again on a full file system |  | [test_storage_up_on_a_full_file_system.py](../../checks/finds/storage/test_storage_up_on_a_full_file_system.py) | `up` itself needs no room now. A controller's own store still does |
 | [C122](C122-large-blocks-on-a-small-node.md) | A small node that must hold large blocks goes beyond its `--memory` |  | [test_storage_large_blocks.py](../../checks/finds/storage/test_storage_large_blocks.py) | No fix was tried |
+| [F302](F302-a-long-plan-crowds-out-a-source.md) | On the smallest disks, a plan with long units can have a source refused |  | [hosts.rs](../../crates/sim/tests/main/hosts.rs) | No fix was tried |
 | [F57](F57-no-repair-on-full-file-systems.md) | Copies are not restored on replaced disks if the file systems fill before `--disk` |  | [test_storage_repair_on_full_file_systems.py](../../checks/finds/storage/test_storage_repair_on_full_file_systems.py) | `--disk` is held to the file system's size. Other files are not counted |
 | [C104](C104-cut-off-from-the-jurors.md) | A source with only the right to feed waits while it is cut off from most of its jurors |  | [a_source_goes_on_while_it_is_cut_off_from_most_of_its_jurors](../../crates/sim/tests/main/juries.rs) | Nothing. A node could carry its ballots |
 | [C112](C112-no-mend-on-full-disks.md) | Once kept input has filled the disks, a mend with more state than the failed scan is refused | f363b706 | [test_heirs.py](../../tests/guests/test_heirs.py) | A mend with no more state is taken |
-| [C151](C151-long-firings-on-full-disks.md) | A program with long firings stops on full disks |  | [long.rs](../../crates/sim/tests/main/long.rs) | No fix was tried |
 | [C109](C109-a-trigger-that-dumps-waits-for.md) | With `--dump`, the trigger prints no candidates while no controller leads |  | [test_trigger_without_leader.py](../../tests/clients/test_trigger_without_leader.py) | No fix was tried |
 | [C110](C110-a-standby-waits-for-the-election.md) | A standby waits for the election if the leader dies with the active gateway |  | [test_takeover_with_the_leader.py](../../tests/large/test_takeover_with_the_leader.py) | No fix was tried |
 | [D23](D23-floods-at-a-starved-controller.md) | Floods at the port of a controller that is short of processor time hold up orders and output | 9051c61f, 60a13217 | [test_a_flood_of_handshakes_at_a_starved_controller_keeps_no_new_caller_out](../../tests/large/test_attacks.py) | Three causes are mended, and connected callers get their turn. That does not help a new call in the kernel's queue |
@@ -43,14 +40,16 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [E31](E31-a-step-to-a-much-later-plan.md) | A switch to a plan that answers much later stalls a little too long |  | [switches.rs](../../crates/sim/tests/main/switches.rs) | Traced to the old plan |
 | [E32](E32-rare-frames-on-slow-links.md) | A switch between rare frames on slow links stalls for seconds |  | [test_slow_links.py](../../tests/switches/test_slow_links.py) | No timer ends the guard |
 | [E33](E33-a-drain-among-slow-frames.md) | A drain among slow frames sometimes stalls for seconds |  | [test_drain_stalls.py](../../tests/switches/test_drain_stalls.py) | A drain waits for the old plan between frames |
+| [E320](E320-the-slowest-node-makes-a-frame-twice.md) | Behind a backlog, the slowest node makes a new plan's first frame twice |  | [backlogs.rs](../../crates/sim/tests/main/backlogs.rs) | Later frames are made once |
+| [E390](E390-a-trial-flat-out.md) | Flat out, a plan that the tuner tries stalls output |  | [test_flat_out.py](../../tests/large/test_flat_out.py) | No fix was tried |
 | [E24](E24-a-drain-fills-slow-links.md) | The copies of a drain fill slow links, and stall output |  | [test_switches_slow_links.py](../../checks/finds/switches/test_switches_slow_links.py) | Moves take a third of the receiver's link |
 | [E13](E13-switches-on-a-thousand-nodes.md) | On 1,000 node processes and 16 cores, switches stalled for up to 3.1 s | e0e97031 | [test_switches_do_not_stall](../../tests/large/test_thousand_nodes.py) | The forecast, the trial and a bound on proposals did not cure it on 16 cores |
 | [F10](F10-scale-never-reached.md) | 40 GB/s was never reached |  | [test_the_standard_chain_keeps_up_with_the_whole_array](../../tests/large/test_full_rate.py) | 200 machines sustain 14 GB/s, and fall behind at 26. Its three faults: [a backlog](F10-switch-behind-terabytes.md), [a second run](F10-second-run-starts-late.md), [state on one core](F10-state-on-nodes-of-one-core.md) |
-| [F34](F34-slow-link-costs-more-than-silence.md) | A slow link under a node with state costs seconds more than a silent node |  | [test_privileged_a_slow_link_costs_no_more_than_a_silent_node](../../tests/large/test_slow_link_delay.py) | No fix was tried |
+| [F34](F34-slow-link-costs-more-than-silence.md) | A slow link under a node with state costs seconds more than a silent node |  | [test_privileged_a_slow_link_costs_no_more_than_a_silent_node](../../tests/large/test_slow_link_delay.py) | Such a link is now found beside a crowded processor. The replay from an old snapshot remains |
 | [F50](F50-a-reader-away-from-large-output.md) | A reader that was away from large output does not catch up, or delays the others |  | [test_reader_away_from_large_output.py](../../tests/large/test_reader_away_from_large_output.py) | No fix was tried |
 | [F51](F51-one-slow-source-costs-throughput.md) | One source that cannot keep up can cost a third of the throughput |  | [test_slow_source.py](../../tests/large/test_slow_source.py) | No fix was tried |
+| [F391](F391-idle-nodes-flat-out.md) | Flat out with data on disk, small nodes are a fifth idle, and deliver less than release 0.2 |  | [test_flat_out.py](../../tests/large/test_flat_out.py) | The tuner is ruled out |
 | [F66](F66-slow-blocks-cross-twice.md) | Some blocks that take a second to cross their link are sent twice |  | [test_full_uplink.py](../../tests/ingest/test_full_uplink.py) | No fix was tried |
-| [F54](F54-heavy-state-on-slowed-nodes.md) | Output is slow for too long when nodes with heavy state slow down |  | [tests.rs](../../crates/sim/examples/drift/tests.rs) | No fix was tried |
 | [F68](F68-a-source-far-ahead.md) | A source that is far ahead of the others blunts the dealer |  | [tests.rs](../../crates/protocol/src/controller/ingest/dealer/tests.rs) | The shares that were learned are kept |
 | [G1](G1-overload-of-a-thousand-nodes.md) | 1,000 node processes on 7 cores did not recover from a partition | e0e97031 | [test_the_cluster_recovers_from_an_overload_before_the_next](../../tests/large/test_thousand_nodes.py) | Three waits now have a bound. Recovery is still slow, and was not traced |
 | [G8](G8-forced-switch-of-kurtosis.md) | A forced switch of `kurtosis` to `unfused` once stalled for 1.3 s, and overstepped the memory | 6bdf862b | [test_forced_switches_of_kurtosis_do_not_stall](../../tests/switches/test_kurtosis.py) | The cause is mended: memory is touched while a plan is prepared. Its test has passed too few times, and on slower cores the switch is called off |
@@ -60,6 +59,13 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [A261](A261-unheard-acknowledgements-are-written-over.md) | A successor wrote over acknowledged tokens that the leader never heard of | with its test | [lost.rs](../../crates/sim/tests/main/lost.rs) | Protocol. After two lost disks, a dead source's successor waits for `give-up` |
+| [A262](A262-given-up-frames-lengthen-a-stream.md) | Frames that were given up could lengthen a stream | with its test | [lost.rs](../../crates/sim/tests/main/lost.rs) | None |
+| [B301](B301-a-removal-ends-at-a-lost-block.md) | A plain `remove` could end an output at a lost block | with its test | [lost.rs](../../crates/sim/tests/main/lost.rs) | None |
+| [C263](C263-the-reference-panics-after-a-loss.md) | The reference panicked on some amended runs that lost input | with its test | [lost.rs](../../crates/sim/tests/main/lost.rs) | None |
+| [C300](C300-a-lost-snapshot-goes-unnoticed.md) | A lost snapshot could go unnoticed | with its test | [lost.rs](../../crates/sim/tests/main/lost.rs) | None |
+| [F54](F54-heavy-state-on-slowed-nodes.md) | Output was slow for too long when nodes with heavy state slowed down | with its tests | [output_soon_recovers_when_nodes_with_heavy_state_slow_down](../../crates/sim/examples/drift/tests.rs) | None was seen |
+| [C303](C303-a-relay-is-never-asked-for.md) | A source could wait for ever for a relay that it never asked for | with its test | [block.rs](../../crates/protocol/src/client/source/block.rs) | None |
 | [A150](A150-removal-before-an-initial-token.md) | A plain `remove` could end an output before an initial token that its reader had | with its test | [endings.rs](../../crates/sim/tests/main/endings.rs) | Two like cases are untested. |
 | [A135](A135-bursts-beside-spikes-and-new-gains.md) | `bursts` gave wrong numbers or false candidates beside spikes, new gains, uneven pulses and few powers | with its tests | [test_bursts_beside_trouble.py](../../tests/programs/test_bursts_beside_trouble.py) | One more fit of the levels for each burst |
 | [A130](A130-a-refusal-while-no-controller-runs.md) | A successor with another folder misread a sender that was refused while no controller ran | with its tests | [test_refusal_in_an_outage.py](../../tests/gateway/test_refusal_in_an_outage.py) | Protocol and format. A page of each node's disk for a slice that has refused a sender |
@@ -83,6 +89,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C126](C126-kept-input-ends-the-run.md) | With `--keep`, two lost nodes ended a run that needed nothing of theirs | with its tests | [test_lost_input.py](../../tests/storage/test_lost_input.py) |  |
 | [C128](C128-a-dump-of-lost-input-hangs.md) | `dump` hung on a block that was lost | with its tests | [test_lost_input.py](../../tests/storage/test_lost_input.py) |  |
 | [C129](C129-status-hides-lost-input.md) | `status` hid lost input | with its tests | [test_lost_input.py](../../tests/storage/test_lost_input.py) |  |
+| [C370](C370-a-scheduler-that-starts-in-an-election.md) | A scheduler that started while the control store did not answer gave up at once | with its test | [test_start_in_an_outage.py](../../tests/night/test_start_in_an_outage.py) |  |
 | [C127](C127-a-small-host-during-a-reboot.md) | A small host came into service while the large one rebooted, and stopped the stream | with its tests | [test_small_host_losses.py](../../tests/storage/test_small_host_losses.py) | as for C93 |
 | [C130](C130-two-empty-members-of-etcd.md) | Two empty members of etcd waited, and nothing said what to do | with its test | [test_old_etcd_disk.py](../../tests/control/test_old_etcd_disk.py) | It takes a person's word |
 | [C131](C131-a-silent-name-server.md) | One silent name server of two stopped the cluster | with its tests | [test_host_names.py](../../tests/operating/test_host_names.py) | A new process still waits 5 s for the first look-up of each name |
@@ -513,3 +520,5 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [G14](G14-gaps-in-timed-tests.md) | Five timed tests had long gaps in one run, three of them with no switch | 61599276 | [test_only_lateness_that_the_machine_accounts_for_has_no_verdict](../../tests/test_witness.py) | A stall while the machine falls short goes unjudged |
 | [G15](G15-orders-beside-a-starved-stream.md) | On starved cores, while input flows, a `drain` or a switch could take over 25 s | 24d8d0ba | [test_privileged_a_drain_returns_on_a_starved_core](../../tests/memory/test_starved_loop.py) | That of C43 |
 | [G16](G16-short-units-taken-for-a-hang.md) | A test took output in short units for a hang | 5cfa1071 | [test_control_frames_are_counted_under_a_plan_with_shorter_units](../../tests/switches/test_many_states.py) | None |
+| [C360](C360-killed-while-a-journal-begins.md) | A node that was killed while it began a new journal could not prove its disk | 8c08ef1c | [witness.rs](../../crates/store/src/tests/witness.rs) | None |
+| [C151](C151-long-firings-on-full-disks.md) | A simulated reader kept rare outputs unconfirmed for ever, which looked like a stop on full disks | with its test | [long.rs](../../crates/sim/tests/main/long.rs) | None |

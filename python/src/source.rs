@@ -183,11 +183,11 @@ impl Source {
         })
     }
 
-    fn checkpoint(&self, py: Python<'_>) -> PyResult<()> {
+    fn leave(&self, py: Python<'_>) -> PyResult<()> {
         wait(py, async {
             let mut frames = self.frames.lock().await;
             frames.hand_over().await?;
-            frames.source.checkpoint().await
+            frames.source.leave().await
         })
     }
 

@@ -1,11 +1,7 @@
 """`calibrate` on four sound antennas with a very bright source."""
 
-from concurrent.futures import ThreadPoolExecutor
-
 import numpy as np
-from array_site import ROOT
-
-import retune
+from calibration_kit import calibrate_on
 
 ANTENNAS, SIZES = 4, {"channels": 64, "taps": 4}
 
@@ -20,22 +16,7 @@ def calibrate(bed, second):
     other = noise(1)
     delayed = np.hstack([np.roll(other, delay, axis=0) for delay in (0, 5, 11, 18)])
     sky = 20 * (noise(1) + second * delayed) + noise(ANTENNAS)
-    samples = np.stack([sky.real, sky.imag], axis=-1).round().astype(np.int8)
-    program = retune.Program.load(ROOT / "programs/kestrel.toml", antennas=ANTENNAS, beams=2, **SIZES)
-    cluster = bed.start(2)
-    cluster.submit(program)
-    with ThreadPoolExecutor() as pool:
-        try:
-            pool.submit(cluster.read("beams").all)
-            source = cluster.source("antennas")
-            solving = pool.submit(
-                retune.calibrate, cluster, program.inputs["antennas"], integrate=4096, **SIZES
-            )
-            while not solving.done():
-                source.send(samples, timeout=120)
-                source.flush(timeout=120)
-        finally:
-            cluster.stop(discard_unread=True)
+    solving, _ = calibrate_on(bed, sky, integrate=4096, **SIZES)
     gains, _ = solving.result()
     assert gains.all(), f"sound antennas got 0: {np.count_nonzero(gains == 0)} of {gains.size} gains"
 

@@ -25,7 +25,7 @@ def take_over(bed, *, lanes=LANES, extent, strays=()):
     require(opened, "the source to open")
     if extent is not None:
         found = rogue.encode(0, extent, len(strays), *(end for it in strays for end in (it.start, it.stop)))
-        adopted = link.request(run, rogue.ADOPT, *opened, found, 1 << 40, 0, True, 0, rogue.SECRET)
+        adopted = link.request(run, rogue.ADOPT, *opened, found, 1 << 40, 0, False, True, 0, rogue.SECRET)
         require(adopted is not None, "the adoption to be accepted")
         time.sleep(1)
     return link, opened
@@ -40,7 +40,7 @@ def end_the_stream(bed, *, at, adopts=True):
     require(eventually(lambda: cluster.status()["run"]["ingested"] == len(tokens), 10), "all input to be ingested")
 
     link, opened = take_over(bed, extent=len(tokens) if adopts else None)
-    link.request(cluster.status()["run"]["id"], rogue.MARK, *opened, at, "", True, rogue.SECRET)  # It may be refused.
+    link.request(cluster.status()["run"]["id"], rogue.MARK, *opened, at, "", True, False, rogue.SECRET)  # It may be refused.
     time.sleep(3)
 
     status, reader = cluster.status(), Reader(cluster, expected=tokens)
@@ -201,7 +201,7 @@ def test_a_source_cannot_give_its_own_tokens_two_contents(bed):
     for node in ["n1", "n2"]:
         require(eventually(lambda node=node: plant(bed, node, 1, tokens.tobytes()), 10), "the block to be stored")
     plant(bed, "n0", 1, bytes(tokens.nbytes))
-    link.request(cluster.status()["run"]["id"], rogue.MARK, *opened, FRAME, "", True, rogue.SECRET)
+    link.request(cluster.status()["run"]["id"], rogue.MARK, *opened, FRAME, "", True, False, rogue.SECRET)
     read_without(bed, ["n1", "n2"], tokens)
 
 

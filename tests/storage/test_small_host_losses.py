@@ -11,15 +11,21 @@ from testbed import Call, Reader, noise, require
 import retune
 
 
-@pytest.mark.parametrize("has_served", [False, True])
-def test_a_small_node_that_is_alone_on_its_host_does_not_stop_the_stream(bed, has_served):
-    cluster, tokens = start(bed, ["a"] * 3, disk="64MiB"), noise(300 * FRAME, LANES)
+def feed_some(bed, hosts, frames=40):
+    """Returns the source, the tokens that it has yet to send, and a reader."""
+    cluster, tokens = start(bed, hosts, disk="64MiB"), noise(300 * FRAME, LANES)
     (bed.folder / "delay.toml").write_text(PROGRAM)
     program = retune.Program.load(bed.folder / "delay.toml")
     cluster.submit(program, tune=False)
     source, reader = cluster.source("x"), Reader(cluster, expected=program.reference(x=tokens)["out"])
-    source.send(tokens[: 20 * FRAME])
+    source.send(tokens[: frames * FRAME])
     source.flush()
+    return source, tokens[frames * FRAME :], reader
+
+
+@pytest.mark.parametrize("has_served", [False, True])
+def test_a_small_node_that_is_alone_on_its_host_does_not_stop_the_stream(bed, has_served):
+    source, rest, reader = feed_some(bed, "aaa", frames=20)
     join(bed, "b0", "b", disk="16MiB", state="drained")
     if has_served:
         join(bed, "b1", "b", disk="64MiB")
@@ -30,43 +36,25 @@ def test_a_small_node_that_is_alone_on_its_host_does_not_stop_the_stream(bed, ha
     else:
         kill(bed, "b0")
         join(bed, "b1", "b", disk="16MiB", state="drained")
-    source.send(tokens[20 * FRAME : 40 * FRAME])
+    source.send(rest[: 20 * FRAME])
     source.flush()
     if has_served:
         restart(bed, "b0")
         time.sleep(4)
-    Call(lambda: (source.send(tokens[40 * FRAME :]), source.close()))
-    bed.assert_gets(reader, len(tokens), 45)
+    Call(lambda: (source.send(rest[20 * FRAME :]), source.close()))
+    bed.assert_gets(reader, 300 * FRAME, 45)
 
 
 def test_a_pause_of_the_large_host_does_not_let_the_small_one_in(bed):
-    cluster, tokens = start(bed, ["a"] * 3, disk="64MiB"), noise(300 * FRAME, LANES)
-    (bed.folder / "delay.toml").write_text(PROGRAM)
-    program = retune.Program.load(bed.folder / "delay.toml")
-    cluster.submit(program, tune=False)
-    source, reader = cluster.source("x"), Reader(cluster, expected=program.reference(x=tokens)["out"])
-    source.send(tokens[: 100 * FRAME])
-    source.flush()
+    source, rest, reader = feed_some(bed, "aaa", frames=100)
     join(bed, "small", "b", disk="16MiB", state="drained")
     bed.signal(["n0", "n1"], signal.SIGSTOP)
     await_state(bed, "down", "n0", "n1")
     bed.signal(["n0", "n1"], signal.SIGCONT)
     await_state(bed, "up", "n0", "n1")
     assert bed.nodes_that_are("drained") == ["small"]
-    Call(lambda: (source.send(tokens[100 * FRAME :]), source.close()))
-    bed.assert_gets(reader, len(tokens), 45)
-
-
-def feed_some(bed, hosts):
-    """Returns the source, the tokens that it has yet to send, and a reader."""
-    cluster, tokens = start(bed, hosts, disk="64MiB"), noise(300 * FRAME, LANES)
-    (bed.folder / "delay.toml").write_text(PROGRAM)
-    program = retune.Program.load(bed.folder / "delay.toml")
-    cluster.submit(program, tune=False)
-    source, reader = cluster.source("x"), Reader(cluster, expected=program.reference(x=tokens)["out"])
-    source.send(tokens[: 40 * FRAME])
-    source.flush()
-    return source, tokens[40 * FRAME :], reader
+    Call(lambda: (source.send(rest), source.close()))
+    bed.assert_gets(reader, 300 * FRAME, 45)
 
 
 @pytest.mark.parametrize("joins", ["before", "meanwhile"])
@@ -118,7 +106,7 @@ def test_a_small_third_host_that_was_there_at_the_submit_outlives_the_second(bed
     kill(bed, "n3", "n4")
     await_state(bed, "down", "n3", "n4")
     Call(lambda: (source.send(tokens), source.close()))
-    bed.assert_gets(reader, len(tokens), 45)
+    bed.assert_gets(reader, 300 * FRAME, 45)
 
 
 def test_a_node_that_was_paused_while_it_awaited_room_serves_once_there_is_room(bed):

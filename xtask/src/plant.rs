@@ -199,10 +199,10 @@ Bug {
     },
     Bug {
         name: "write again over acknowledged input that is lost",
-        breaks: "TwoCopies",
+        breaks: "even_if_its_loss_is_accepted",
         file: "controller/ingest/endings.rs",
-        sound: "if extent < acknowledged {",
-        broken: "if extent < acknowledged && write_offs.is_none() {",
+        sound: "None => Err(RequestError::InputLost { acknowledged, extent }),",
+        broken: "None if write_offs.is_some() => Ok(Some(true)),\nNone => Err(RequestError::InputLost { acknowledged, extent }),",
     },
     Bug {
         name: "let a node return after a source has gone on without it",

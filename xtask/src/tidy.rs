@@ -53,6 +53,16 @@ fn files_are_short() {
     assert_none(&["rs", "py"], "split these by what they do", |_, text| text.lines().count() > LONGEST_FILE);
 }
 
+/// `Cargo.toml` turns debug assertions off in these crates.
+#[test]
+fn the_simulated_crates_rely_on_no_debug_assertion() {
+    assert_none(&["rs"], "use `assert!` and safe code here", |path, text| {
+        let is_in = |name| path.starts_with(Path::new("crates").join(name));
+        ["compiler", "graph", "protocol", "sim"].into_iter().any(is_in)
+            && ["debug_assert", "unsafe_code"].iter().any(|word| text.contains(word))
+    });
+}
+
 #[test]
 fn modules_open_with_their_purpose() {
     assert_none(&["rs"], "start these with a `//!` comment", |path, text| {

@@ -14,6 +14,7 @@
 #![allow(unsafe_code)] // This crate hands out raw memory.
 
 mod code;
+mod cold;
 mod pool;
 mod region;
 

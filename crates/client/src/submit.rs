@@ -26,7 +26,6 @@ pub struct SubmitOptions {
     pub fixed_tables: bool,
     /// How soon a change of table can act, and so how long output goes on with no controller.
     pub lead: Duration,
-    pub hedging: bool,
     pub dealing: Dealing,
     pub tune: bool,
     pub first_plan: Switch,
@@ -45,7 +44,6 @@ impl Default for SubmitOptions {
         SubmitOptions {
             fixed_tables: false,
             lead: Run::USUAL_LEAD,
-            hedging: true,
             dealing: Dealing::default(),
             tune: true,
             first_plan: Switch::default(),
@@ -63,7 +61,6 @@ impl Client {
         let SubmitOptions {
             fixed_tables,
             lead,
-            hedging,
             dealing,
             tune,
             first_plan,
@@ -87,7 +84,7 @@ impl Client {
         let lead = (!fixed_tables && !tables.is_empty()).then_some(lead);
         let stated = program.fill_timeouts().map_err(Box::new)?;
         let fill_after = stated.into_iter().map(|stated| fill_after.or(stated)).collect();
-        let run = Run { id, program, lead, hedging, keep, dealing, fill_after };
+        let run = Run { id, program, lead, hedging: true, keep, dealing, fill_after };
         let submission = Submission { run, tables, subscriptions, first_plan, tune, give_up_after };
         let stay_in_touch = async {
             loop {

@@ -27,10 +27,10 @@ impl Closed {
         let row = |position| (position / settings.stretch - positions.start / settings.stretch) as usize;
         let width = settings.tiling.flags();
         let mut flags = vec![0; row(positions.end) * width];
-        for span in frames.iter().flat_map(|it| it.all_spans(settings.bytes_of(&positions))) {
-            let real = settings.stretches_within(&span.range());
+        for (lane, run) in frames.iter().flat_map(|it| it.all_runs(settings.bytes_of(&positions))) {
+            let real = settings.stretches_within(&run);
             for row in row(real.start)..row(real.end) {
-                settings.tiling.flags_of(span.lane).iter().for_each(|flag| flags[row * width + flag] = 1);
+                settings.tiling.flags_of(lane).iter().for_each(|flag| flags[row * width + flag] = 1);
             }
         }
         let frame = frames.and_then(|it| it.share(positions.start / settings.frame));

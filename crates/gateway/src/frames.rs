@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use retune_buffer::{Buffer, PAGE};
 
+use crate::loan::{Copies, FrameBytes, Loan};
 use crate::piece::Span;
 use crate::ranges::RangeSet;
 
@@ -18,12 +19,13 @@ pub(crate) struct Frames {
     lanes: usize,
     lane_bytes: u64,
     by_number: BTreeMap<u64, Frame>,
+    /// Those that the caller has yet to take.
+    copies: Vec<Copies>,
 }
 
 struct Frame {
-    /// Laid out as `[lane][byte]`, so that a packet takes one copy. Bytes that have not arrived are arbitrary.
-    /// It is shared while a closed part is transposed, and copied if a packet comes meanwhile.
-    buffer: Arc<Buffer>,
+    /// Laid out as `[lane][byte]`, so that a packet takes one copy.
+    bytes: FrameBytes,
     /// For each lane, the bytes that have arrived.
     arrived: Vec<RangeSet>,
 }
@@ -40,12 +42,12 @@ pub(crate) enum Refusal {
 
 impl Frames {
     pub fn new(lanes: usize, lane_bytes: u64) -> Frames {
-        Frames { lanes, lane_bytes, by_number: BTreeMap::new() }
+        Frames { lanes, lane_bytes, by_number: BTreeMap::new(), copies: Vec::new() }
     }
 
     /// The memory that a frame takes if its packets come in order. The tree's nodes may be half empty.
     pub fn footprint(lanes: usize, sample_bytes: usize) -> usize {
-        let records = 4 * size_of::<(u64, Frame)>() + lanes * size_of::<RangeSet>();
+        let records = 4 * size_of::<(u64, Frame)>() + FrameBytes::HEAP_BYTES + lanes * size_of::<RangeSet>();
         sample_bytes.next_multiple_of(PAGE) + records
     }
 
@@ -62,8 +64,8 @@ impl Frames {
     }
 
     pub fn add(&mut self, number: u64) {
-        let buffer = Arc::new(Buffer::new(self.lanes * self.lane_bytes as usize));
-        self.by_number.insert(number, Frame { buffer, arrived: vec![RangeSet::default(); self.lanes] });
+        let bytes = FrameBytes::new(self.lanes * self.lane_bytes as usize);
+        self.by_number.insert(number, Frame { bytes, arrived: vec![RangeSet::default(); self.lanes] });
     }
 
     pub fn remove(&mut self, number: u64) {
@@ -79,18 +81,22 @@ impl Frames {
     }
 
     pub fn share(&self, number: u64) -> Option<Arc<Buffer>> {
-        self.by_number.get(&number).map(|it| it.buffer.clone())
+        self.by_number.get(&number).map(|it| it.bytes.read().clone())
+    }
+
+    pub fn poll_copies(&mut self) -> Option<Copies> {
+        self.copies.pop()
     }
 
     /// Writes a span that lies within one frame, and returns how many of its bytes are new.
-    pub fn write(&mut self, span: Span) -> Result<u64, Refusal> {
+    pub fn write(&mut self, span: Span, loan: &Loan) -> Result<u64, Refusal> {
         let index = self.index(span.lane, span.start);
         let frame = self.by_number.get_mut(&(span.start / self.lane_bytes)).ok_or(Refusal::NoFrame)?;
         let (arrived, mut new) = (&mut frame.arrived[span.lane], span.bytes.len());
         for overlap in arrived.within(span.range()) {
             let overlap = (overlap.start - span.start) as usize..(overlap.end - span.start) as usize;
             new -= overlap.len();
-            if frame.buffer[index..][overlap.clone()] != span.bytes[overlap] {
+            if frame.bytes.read()[index..][overlap.clone()] != span.bytes[overlap] {
                 return Err(Refusal::Conflict);
             }
         }
@@ -101,31 +107,38 @@ impl Frames {
             return Err(Refusal::Fragmented);
         }
         if new > 0 {
-            if Arc::strong_count(&frame.buffer) > 1 {
-                frame.buffer = Arc::new(Buffer::copy_of(&frame.buffer));
+            match loan.share(span.bytes) {
+                Some(bytes) => self.copies.extend(frame.bytes.write_later(index, bytes)),
+                None => frame.bytes.write(index, span.bytes),
             }
-            let buffer = Arc::get_mut(&mut frame.buffer).expect("a shared buffer has just been replaced");
-            buffer[index..][..span.bytes.len()].copy_from_slice(span.bytes);
             arrived.insert(span.range());
         }
         Ok(new as u64)
     }
 
-    /// What has arrived of some bytes of a lane, in order. No span crosses the end of a frame.
-    pub fn spans(&self, lane: usize, bytes: Range<u64>) -> impl Iterator<Item = Span<'_>> {
+    /// What has arrived of some bytes of a lane, in order. No run crosses the end of a frame.
+    pub fn runs(&self, lane: usize, bytes: Range<u64>) -> impl Iterator<Item = Range<u64>> {
         let numbers = bytes.start / self.lane_bytes..bytes.end.max(bytes.start).div_ceil(self.lane_bytes);
-        self.by_number.range(numbers).flat_map(move |(_, frame)| {
-            frame.arrived[lane].within(bytes.clone()).map(move |Range { start, end }| Span {
-                lane,
-                start,
-                bytes: &frame.buffer[self.index(lane, start)..][..(end - start) as usize],
-            })
-        })
+        self.by_number.range(numbers).flat_map(move |(_, frame)| frame.arrived[lane].within(bytes.clone()))
     }
 
     /// The same for every lane in turn.
+    pub fn all_runs(&self, bytes: Range<u64>) -> impl Iterator<Item = (usize, Range<u64>)> {
+        (0..self.lanes).flat_map(move |lane| self.runs(lane, bytes.clone()).map(move |run| (lane, run)))
+    }
+
+    /// The samples of a part of a run. This makes the frame's copies that are due.
+    pub fn span(&self, lane: usize, Range { start, end }: Range<u64>) -> Span<'_> {
+        let frame = self.by_number[&(start / self.lane_bytes)].bytes.read();
+        Span { lane, start, bytes: &frame[self.index(lane, start)..][..(end - start) as usize] }
+    }
+
+    pub fn spans(&self, lane: usize, bytes: Range<u64>) -> impl Iterator<Item = Span<'_>> {
+        self.runs(lane, bytes).map(move |run| self.span(lane, run))
+    }
+
     pub fn all_spans(&self, bytes: Range<u64>) -> impl Iterator<Item = Span<'_>> {
-        (0..self.lanes).flat_map(move |lane| self.spans(lane, bytes.clone()))
+        self.all_runs(bytes).map(|(lane, run)| self.span(lane, run))
     }
 
     /// Whether just these bytes have arrived for the span's place.

@@ -17,8 +17,8 @@ use crate::turn::{MOVE_LEAD, Turn};
 use crate::window::Window;
 use crate::wraps::{Anchor, Wraps};
 use crate::{
-    Arrivals, Cause, Closed, Counts, Misfit, Piece, Progress, Reply, Report, Salvaged, Settings, Summary,
-    Supply,
+    Arrivals, Cause, Closed, Copies, Counts, Loan, Misfit, Piece, Progress, Reply, Report, Salvaged,
+    Settings, Summary, Supply,
 };
 
 /// How long a standby that is told to stop stays for the cluster to get its samples, which the active gateway may lack.
@@ -175,6 +175,17 @@ impl Gateway {
             }
         }
         Ok(span.lane)
+    }
+
+    /// Takes the bytes in which the next pieces probably lie. Those pieces are not read now.
+    /// Empty [`poll_copies`](Self::poll_copies) afterwards.
+    pub fn handle_loan(&mut self, loan: Loan) {
+        self.window.lend(loan);
+    }
+
+    /// Work for any thread, without the machine.
+    pub fn poll_copies(&mut self) -> Option<Copies> {
+        self.window.poll_copies()
     }
 
     /// Takes what is known of the senders' pace, which only ever chooses among the wraps of a timestamp.

@@ -157,7 +157,8 @@ impl Intake {
             return window.count_repeat();
         } else {
             window.note_placed(seen.end);
-            content = ledger.hear(stamp, span, || window.has_heard(span));
+            let digest = window.loan().digest_of(span.bytes);
+            content = ledger.hear_digested(stamp, span, digest, || window.has_heard(span));
         }
         if content != Content::Copy {
             ledger.furthest_then = ledger.furthest_then.max(furthest);

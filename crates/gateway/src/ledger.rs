@@ -4,11 +4,10 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use crc_fast::CrcAlgorithm;
-
 use crate::Settings;
 use crate::clock::Clock;
 use crate::lag::Lag;
+use crate::loan::digest;
 use crate::piece::Span;
 use crate::ranges::RangeSet;
 use crate::stamp::{Heap, Sighting, Stamp};
@@ -72,13 +71,13 @@ impl Ledger {
     pub fn hear_early(&mut self, arrival: Duration, span: Span, heap: Range<u64>) {
         self.early.insert(heap);
         self.early.keep_last(MAX_RUNS);
-        self.remember(fingerprint(span));
+        self.remember(fingerprint(span, digest(span.bytes)));
         self.note(arrival, true);
     }
 
     /// Whether a packet is a copy of one whose heap came early. Its delay must not hide what that has shown.
     pub fn repeats_early(&self, span: Span) -> bool {
-        self.early.within(span.range()).next().is_some() && self.knows(fingerprint(span))
+        self.early.within(span.range()).next().is_some() && self.knows(fingerprint(span, digest(span.bytes)))
     }
 
     fn knows(&self, fingerprint: u64) -> bool {
@@ -94,7 +93,18 @@ impl Ledger {
 
     /// Notes a packet that is not early. `is_held` says whether an earlier one left the same bytes in the frames.
     pub fn hear(&mut self, stamp: Stamp, span: Span, is_held: impl FnOnce() -> bool) -> Content {
-        let fingerprint = fingerprint(span);
+        self.hear_digested(stamp, span, digest(span.bytes), is_held)
+    }
+
+    /// The same, if the [`digest`] of its bytes is known.
+    pub fn hear_digested(
+        &mut self,
+        stamp: Stamp,
+        span: Span,
+        digest: u64,
+        is_held: impl FnOnce() -> bool,
+    ) -> Content {
+        let fingerprint = fingerprint(span, digest);
         let content = if self.heard.within(span.range()).next().is_none() {
             Content::First
         } else if is_held() || self.knows(fingerprint) {
@@ -183,8 +193,7 @@ impl Ledger {
     }
 }
 
-fn fingerprint(span: Span) -> u64 {
-    let digest = crc_fast::checksum(CrcAlgorithm::Crc64Nvme, span.bytes);
+fn fingerprint(span: Span, digest: u64) -> u64 {
     digest ^ span.start ^ (span.bytes.len() as u64).rotate_right(16)
 }
 

@@ -5,10 +5,10 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use serde::Serialize;
 
-use crate::Settings;
 use crate::piece::Span;
 use crate::verdict::Verdict;
 use crate::waiting::Key;
+use crate::{Loan, Settings};
 
 /// Why samples are salvaged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -70,6 +70,7 @@ pub struct Salvaged {
     pub lane: usize,
     /// How many bytes after that timestamp they begin.
     pub offset: usize,
+    /// They may be a part of a [`Loan`], so copy them to keep them, unless they are [unique](Bytes::is_unique).
     pub bytes: Bytes,
 }
 
@@ -123,7 +124,12 @@ impl Salvage {
     }
 
     pub fn save(&mut self, cause: Cause, span: Span) {
-        self.save_case(cause, None, span);
+        self.save_lent(cause, span, &Loan::default());
+    }
+
+    /// The same, with no copy if the span is a part of `loan`. In an overload most are refused by the file.
+    pub fn save_lent(&mut self, cause: Cause, span: Span, loan: &Loan) {
+        self.save_case(cause, None, span, loan);
     }
 
     /// Saves samples of the waiting heap `key`, which cannot stay for some `cause`.
@@ -134,10 +140,10 @@ impl Salvage {
             _ => cause,
         };
         // An unset clock doubts nothing.
-        self.save_case(cause, (verdict != Verdict::Unreached).then_some(key.serial), span);
+        self.save_case(cause, (verdict != Verdict::Unreached).then_some(key.serial), span, &Loan::default());
     }
 
-    fn save_case(&mut self, cause: Cause, case: Option<u64>, span: Span) {
+    fn save_case(&mut self, cause: Cause, case: Option<u64>, span: Span, loan: &Loan) {
         let position = self.settings.stretch_start(span.start / self.settings.cell_bytes());
         self.push(Salvaged {
             cause,
@@ -145,7 +151,7 @@ impl Salvage {
             timestamp: self.settings.origin.wrapping_add(position.wrapping_mul(self.settings.step)),
             lane: span.lane,
             offset: (span.start - position * self.settings.cell_bytes()) as usize,
-            bytes: Bytes::copy_from_slice(span.bytes),
+            bytes: loan.share(span.bytes).unwrap_or_else(|| Bytes::copy_from_slice(span.bytes)),
         });
     }
 

@@ -13,7 +13,7 @@ use crate::salvage::Salvage;
 use crate::stamp::Stamp;
 use crate::verdict::Verdict;
 use crate::waiting::{Key, Packet, Waiting};
-use crate::{Arrivals, Cause, Closed, Counts, Salvaged, Settings, Summary, Supply};
+use crate::{Arrivals, Cause, Closed, Copies, Counts, Loan, Salvaged, Settings, Summary, Supply};
 
 /// The most holes that a summary lists, and the most real ranges. Each lane has an equal share.
 pub(crate) const MAX_SUMMARY_RANGES: usize = 1 << 14;
@@ -37,6 +37,8 @@ pub(crate) enum Repeat {
 pub(crate) struct Window {
     settings: Settings,
     frames: Frames,
+    /// That of the packet which is being handled.
+    loan: Loan,
     waiting: Waiting,
     /// Zeros wait from this byte of the lanes on, for the rest of heaps that are unfinished.
     unfinished_from: u64,
@@ -64,6 +66,7 @@ impl Window {
     pub fn new(settings: Settings, first: u64) -> Window {
         Window {
             frames: Frames::new(settings.lanes(), settings.lane_bytes()),
+            loan: Loan::default(),
             waiting: Waiting::new(settings.lanes()),
             unfinished_from: u64::MAX,
             salvage: Salvage::new(settings.clone()),
@@ -90,6 +93,18 @@ impl Window {
 
     pub fn note_placed(&mut self, end: u64) {
         self.placed = self.placed.max(end);
+    }
+
+    pub fn lend(&mut self, loan: Loan) {
+        self.loan = loan;
+    }
+
+    pub fn loan(&self) -> &Loan {
+        &self.loan
+    }
+
+    pub fn poll_copies(&mut self) -> Option<Copies> {
+        self.frames.poll_copies()
     }
 
     pub fn waiting(&mut self) -> &mut Waiting {
@@ -128,9 +143,8 @@ impl Window {
 
     /// Whether the frames have a whole stretch of any lane from `position` on.
     pub fn has_real_samples(&self, position: u64) -> bool {
-        let mut spans =
-            self.frames.all_spans(self.settings.bytes_of(&(position.max(self.floor)..self.placed)));
-        spans.any(|it| !self.settings.stretches_within(&it.range()).is_empty())
+        let mut runs = self.frames.all_runs(self.settings.bytes_of(&(position.max(self.floor)..self.placed)));
+        runs.any(|(_, run)| !self.settings.stretches_within(&run).is_empty())
     }
 
     /// Whether none of a span can get in, since its place is closed or has other bytes.
@@ -213,7 +227,7 @@ impl Window {
 
     /// Whether a span can only turn out to be a repeat, a conflict, or late for a place that is real.
     pub fn is_taken(&self, span: Span) -> bool {
-        let held = self.frames.spans(span.lane, span.range()).map(|it| it.range());
+        let held = self.frames.runs(span.lane, span.range());
         let is_open = span.start >= self.first_open() * self.settings.cell_bytes();
         self.real[span.lane].covers(span.range())
             || if is_open { gaps(span.range(), held).next().is_none() } else { self.frames.holds(span) }
@@ -230,7 +244,7 @@ impl Window {
             match self.write(part) {
                 Ok(bytes) => new_bytes += bytes,
                 Err(cause) => {
-                    self.salvage.save(cause, part);
+                    self.salvage.save_lent(cause, part, &self.loan);
                     is_repeat = false;
                 }
             }
@@ -256,7 +270,7 @@ impl Window {
 
     /// Writes a span that lies within one frame, and returns how many of its bytes are new.
     fn write(&mut self, span: Span) -> Result<u64, Cause> {
-        match self.frames.write(span) {
+        match self.frames.write(span, &self.loan) {
             Ok(new_bytes) => {
                 self.held_bytes += new_bytes;
                 Ok(new_bytes)
@@ -376,8 +390,8 @@ impl Window {
     pub fn acknowledge(&mut self, position: u64) {
         let settings = &self.settings;
         for sent in self.sent.iter().flat_map(|it| it.within(self.floor..position)) {
-            for span in self.frames.all_spans(settings.bytes_of(&sent)) {
-                self.real[span.lane].insert(settings.bytes_of(&settings.stretches_within(&span.range())));
+            for (lane, run) in self.frames.all_runs(settings.bytes_of(&sent)) {
+                self.real[lane].insert(settings.bytes_of(&settings.stretches_within(&run)));
             }
         }
         self.release(position);
@@ -387,16 +401,15 @@ impl Window {
     pub fn release(&mut self, position: u64) {
         let (settings, end) = (&self.settings, self.settings.stretch_start(position).max(self.floor));
         let mut real_samples = 0;
-        for span in self.frames.all_spans(settings.bytes_of(&(self.floor..end))) {
-            let whole = settings.stretches_within(&span.range());
-            self.real_positions[span.lane] += whole.end - whole.start;
+        for (lane, run) in self.frames.all_runs(settings.bytes_of(&(self.floor..end))) {
+            let whole = settings.stretches_within(&run);
+            self.real_positions[lane] += whole.end - whole.start;
             real_samples += (whole.end - whole.start) * settings.tiling.heap_antennas() as u64;
-            self.held_bytes -= span.bytes.len() as u64;
-            for gap in gaps(span.range(), self.real[span.lane].within(span.range())) {
+            self.held_bytes -= run.end - run.start;
+            for gap in gaps(run.clone(), self.real[lane].within(run)) {
                 let is_partial = settings.stretches_within(&gap).is_empty();
                 let cause = if is_partial { Cause::Incomplete } else { Cause::Unconfirmed };
-                let unconfirmed = span.split_at(gap.start).1.split_at(gap.end).0;
-                self.salvage.save(cause, unconfirmed);
+                self.salvage.save(cause, self.frames.span(lane, gap));
             }
         }
         let counts = &mut self.salvage.counts;
@@ -417,7 +430,7 @@ impl Window {
     pub fn summary(&self, mark: u64) -> Summary {
         let (open, lanes) = (self.settings.bytes_of(&(self.first_open()..mark)), self.settings.lanes());
         let holes = (0..lanes).flat_map(|lane| {
-            let holes = gaps(open.clone(), self.frames.spans(lane, open.clone()).map(|it| it.range()));
+            let holes = gaps(open.clone(), self.frames.runs(lane, open.clone()));
             holes.take(MAX_SUMMARY_RANGES.div_ceil(lanes)).map(move |hole| (lane, hole))
         });
         let mut holes: Vec<_> = holes.collect();

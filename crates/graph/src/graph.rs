@@ -14,6 +14,7 @@ macro_rules! index {
 
         impl std::ops::Index<$id> for Graph {
             type Output = $item;
+            #[inline]
             fn index(&self, id: $id) -> &$item {
                 &self.$field[id.0]
             }

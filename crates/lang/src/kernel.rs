@@ -12,7 +12,7 @@ use crate::compiling::in_turn;
 use crate::copy::unrolled;
 use crate::fuse::{Fusion, Link, fuse};
 use crate::interchange::{MAX_LOCAL_BYTES, MIN_ROWS, interchange};
-use crate::ir::{Home, Step, any_step};
+use crate::ir::{Body, Home, Step, any_step};
 use crate::jit::{Calls, Code, Interruption, MAX_WIDTH, Memory, Misfit, Rates};
 use crate::written::{SECONDS_PER_WORK, Written};
 
@@ -114,11 +114,14 @@ impl Fused {
             pushes: last.pushes.clone(),
             spans: last.pushes.clone(),
         };
-        let work = members.iter().fold(0.0, |before, Member { written, times, .. }| {
-            (before + written.body.work(&written.body.steps)) * *times as f64
+        let [work, in_vectors] = [Body::work, Body::vector_work].map(|work| {
+            members.iter().fold(0.0, |before, Member { written, times, .. }| {
+                (before + work(&written.body, &written.body.steps)) * *times as f64
+            })
         });
         let lanes: usize = shapes.lane_counts(&last.written.independent).iter().product();
-        let seconds = work * last.written.lanes_worth(lanes, shapes.state.is_some()) * SECONDS_PER_WORK;
+        let worth = last.written.lanes_worth(lanes, shapes.state.is_some());
+        let seconds = (in_vectors * worth + (work - in_vectors) * lanes as f64) * SECONDS_PER_WORK;
 
         let ports = shapes.reads.iter().zip(&rates.pops).chain(shapes.writes.iter().zip(&rates.pushes));
         let bytes: usize = ports.map(|(shape, &tokens)| shape.bytes() * tokens as usize).sum();

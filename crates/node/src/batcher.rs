@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use crate::writer::Change;
 
-/// A larger batch would save next to nothing, and its first block waits for its last.
+/// For each drive. A larger batch would save next to nothing, and its first block waits for its last.
 const MAX_BYTES: usize = 16 << 20;
 /// A batch with so many bytes or blocks waits for no more.
 const AMPLE_BYTES: usize = 8 << 20;
@@ -24,11 +24,12 @@ pub struct Batcher {
     backlog: VecDeque<Change>,
     /// Whether a block came while the last batch waited or was synced.
     is_busy: bool,
+    max_bytes: usize,
 }
 
 impl Batcher {
-    pub fn new(queue: Receiver<Vec<Change>>) -> Batcher {
-        Batcher { queue, backlog: VecDeque::new(), is_busy: false }
+    pub fn new(queue: Receiver<Vec<Change>>, drives: usize) -> Batcher {
+        Batcher { queue, backlog: VecDeque::new(), is_busy: false, max_bytes: drives * MAX_BYTES }
     }
 
     /// Call it as soon as a batch is synced.
@@ -66,7 +67,7 @@ impl Batcher {
     fn fill(&mut self, batch: &mut Batch) -> bool {
         self.backlog.extend(self.queue.try_iter().flatten());
         let before = batch.blocks;
-        while let Some(change) = self.backlog.pop_front_if(|change| batch.accepts(change)) {
+        while let Some(change) = self.backlog.pop_front_if(|change| batch.accepts(change, self.max_bytes)) {
             batch.add(change);
         }
         batch.blocks > before
@@ -85,11 +86,11 @@ impl Batch {
         self.blocks >= AMPLE_BLOCKS || self.bytes >= AMPLE_BYTES
     }
 
-    fn accepts(&self, change: &Change) -> bool {
+    fn accepts(&self, change: &Change, max_bytes: usize) -> bool {
         let Change::Write(label, _) = change else { return true };
         // Frees are put off until after the sync, and one of them would take this block with it.
         let was_freed = |earlier: &Change| matches!(earlier, Change::Free(freed) if freed == label);
-        self.bytes < MAX_BYTES && !self.changes.iter().any(was_freed)
+        self.bytes < max_bytes && !self.changes.iter().any(was_freed)
     }
 
     fn add(&mut self, change: Change) {
@@ -125,7 +126,7 @@ mod tests {
     fn batch(during_sync: usize, in_steps: &[usize]) -> (usize, usize) {
         let ((sender, queue), mut steps) = (channel(), 0);
         sender.send(writes(during_sync)).unwrap();
-        let mut batcher = Batcher::new(queue);
+        let mut batcher = Batcher::new(queue, 1);
         batcher.note_load();
         let sleep = |_| {
             sender.send(writes(in_steps[steps])).unwrap();
@@ -145,7 +146,7 @@ mod tests {
     #[test]
     fn a_block_that_finds_the_writer_idle_does_not_wait() {
         let (sender, queue) = channel();
-        let mut batcher = Batcher::new(queue);
+        let mut batcher = Batcher::new(queue, 1);
         batcher.note_load();
         sender.send(writes(1)).unwrap();
         assert_eq!(batcher.next(far_off(), |_| panic!("it waited")).unwrap().len(), 1);

@@ -1,7 +1,7 @@
 //! A node: [`retune_protocol::node::Node`] on real sockets, disks and threads. It decides nothing itself.
 //!
 //! ```text
-//!                        ┌─► writer     groups of blocks, two syncs each
+//!                        ┌─► writer     groups of blocks, two syncs each, on all drives at once
 //! sockets ◄─► the shell ─┼─► reader     blocks that are no longer in memory
 //!                 ▲      ├─► workers    the most urgent task, on all cores, at a lower priority
 //!                 │      └─► preparer   the kernels of coming plans, mostly at a lower one still
@@ -24,6 +24,7 @@ mod overhead;
 mod pool;
 mod preparer;
 mod reader;
+mod recovery;
 mod settings;
 mod shell;
 mod stage_times;
@@ -40,7 +41,7 @@ use retune_protocol::node::Event;
 pub use allowance::lasting_disk_allowance;
 pub use retune_net::host_name;
 pub use retune_protocol::containment::is_contained;
-pub use settings::{Settings, check_allowance};
+pub use settings::{Drive, Settings, check_allowance};
 pub use shell::serve;
 
 /// How the other threads answer. A send fails only while the node is stopping.
@@ -54,6 +55,8 @@ pub enum Error {
     OtherVersion { dir: PathBuf },
     #[error("the memo in {} is intact, but another version of retune wrote it; start the node with that version", dir.display())]
     OtherMemo { dir: PathBuf },
+    #[error("{} and {} were used in different clusters; empty one of them, or leave it out", dirs[0].display(), dirs[1].display())]
+    MixedDrives { dirs: [PathBuf; 2] },
     #[error(transparent)]
     ShutOut(#[from] retune_protocol::view::OtherVersion),
     #[error("every controller refuses this node: {0}")]

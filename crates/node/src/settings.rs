@@ -1,7 +1,7 @@
 //! What a node is told when it starts, and how it shares out its memory.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use retune_compiler::{PROCESS_BYTES, budget};
@@ -34,11 +34,18 @@ pub struct Settings {
     pub listen: String,
     /// Where others dial it, if that is not where it listens.
     pub advertise: Option<String>,
-    pub dir: PathBuf,
+    /// At least one.
+    pub drives: Vec<Drive>,
     pub cores: usize,
     /// For the whole process.
     pub memory_bytes: u64,
-    pub disk_bytes: u64,
+}
+
+/// A folder for blocks, and the most that may be kept in it.
+#[derive(Clone, Debug)]
+pub struct Drive {
+    pub dir: PathBuf,
+    pub bytes: u64,
 }
 
 /// Refuses less than any node can start with.
@@ -52,6 +59,15 @@ pub fn check_allowance(cores: usize, memory_bytes: u64, disk_bytes: u64) -> Resu
 }
 
 impl Settings {
+    /// The first drive's folder.
+    pub(crate) fn dir(&self) -> &Path {
+        &self.drives[0].dir
+    }
+
+    fn disk_bytes(&self) -> u64 {
+        self.drives.iter().map(|drive| drive.bytes).fold(0, u64::saturating_add)
+    }
+
     /// The memory and the disk that a busy node keeps in use for this program, if the tables and tiles of its shards
     /// take `shard_bytes`.
     pub(crate) fn working_set(&self, graph: &Graph, shard_bytes: usize) -> (usize, u64) {
@@ -59,7 +75,7 @@ impl Settings {
             (position_bytes(graph) * graph.frame as f64) as u64 * FRAMES_IN_FLIGHT * self.cores as u64;
         let tables: u64 = graph.tables.iter().map(|table| table.shape.bytes() as u64).sum();
         let memory = (frames + tables.max(shard_bytes as u64)).min(self.buffer_budget(Some(graph)));
-        (memory as usize, (frames + tables).min(self.disk_bytes / 2))
+        (memory as usize, (frames + tables).min(self.disk_bytes() / 2))
     }
 
     /// What the allowance leaves for buffers, busy or idle, if code, stacks and the heap take `other_bytes`.
@@ -108,7 +124,7 @@ impl Settings {
     /// What the state machine may count on: the allowances, less what the shell needs beside it.
     pub(crate) fn profile(&self, bound: SocketAddr) -> Profile {
         // The journal also grows with the pages in use, whatever the number of blocks.
-        let journal = self.disk_bytes / 32 + MIB / 4;
+        let journal = self.disk_bytes() / 32 + self.drives.len() as u64 * MIB / 4;
         let dialled = if bound.ip().is_unspecified() {
             format!("{}:{}", retune_net::host_name(), bound.port())
         } else {
@@ -119,11 +135,11 @@ impl Settings {
             address: self.advertise.clone().unwrap_or(dialled),
             host: self.host.clone(),
             pid: std::process::id(),
-            dir: std::path::absolute(&self.dir).unwrap_or(self.dir.clone()).display().to_string(),
+            dir: std::path::absolute(self.dir()).unwrap_or(self.dir().into()).display().to_string(),
             cores: self.cores,
             // It leaves a quarter of its memory unspoken for, which covers the intake and idle buffers.
             memory_bytes: self.memory_bytes - PROCESS_BYTES,
-            disk_bytes: self.disk_bytes - journal,
+            disk_bytes: self.disk_bytes() - journal,
             footprint: Footprint {
                 page_bytes: retune_buffer::PAGE as u32,
                 journal_bytes: retune_store::JOURNAL_BYTES_PER_RECORD,

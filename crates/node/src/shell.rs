@@ -1,49 +1,34 @@
 //! The loop round the state machine: events in, effects out.
 
 use std::convert::Infallible;
-use std::path::PathBuf;
-use std::sync::mpsc::Sender;
-use std::time::{Duration, Instant};
 
 use retune_net::{Listener, Security};
 use retune_protocol::ReceiptKey;
 use retune_protocol::StateMachine;
 use retune_protocol::ViewRefusal;
-use retune_protocol::block::Label;
-use retune_protocol::node::{Effect, Event, Headroom, Memo, Node};
+use retune_protocol::node::{Effect, Event, Headroom, Node};
 use retune_protocol::report::Meters;
 use retune_protocol::view::RunId;
 use retune_shell::Links;
-use retune_store::{Found, Store, Witness};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
 use crate::overhead::Overhead;
+use crate::reader::Reads;
+use crate::recovery::{MEMO_FILE, Recovered, attach_witnesses, recover};
 use crate::workers::Workers;
 use crate::writer::{Change, Writer};
-use crate::{Error, Settings, meters, reader};
-
-/// A node that has just been killed holds its folder until the system has cleared it away, which can take seconds.
-const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(10);
-/// Where the memo lies beside a store of format 1. It counts until the store has a memo of its own.
-const MEMO_FILE: &str = "memo";
+use crate::{Error, Settings, meters};
 
 /// Runs a node for ever. Give it a runtime with one thread, and make a panic end the process.
 ///
 /// There is no orderly shutdown, because whatever a node has promised is already on its disk.
 pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
-    crate::check_allowance(settings.cores, settings.memory_bytes, settings.disk_bytes)?;
+    for drive in &settings.drives {
+        crate::check_allowance(settings.cores, settings.memory_bytes, drive.bytes)?;
+    }
     retune_exec::compile_in_turns_beyond(settings.compiling_bytes());
     let security = Security::new(&settings.cluster)?;
-    let (mut store, labels, memo) =
-        recover(&settings).map_err(|reason| Error::Store { dir: settings.dir.clone(), reason })?;
-    let labels = labels.ok_or_else(|| Error::OtherVersion { dir: settings.dir.clone() })?;
-    let memo = match memo.as_deref().map(postcard::take_from_bytes::<Memo>) {
-        None => None,
-        Some(Ok((memo, []))) => Some(memo),
-        // Its checksum is right, so this is no damage. Without it the node would believe a control store that has gone back.
-        Some(_) => return Err(Error::OtherMemo { dir: settings.dir.clone() }),
-    };
-    let unreadable = read_back(&store, &labels);
+    let Recovered { mut store, labels, memo, unreadable } = recover(&settings)?;
     let listener = Listener::bind(&settings.listen, &security).await?;
     let profile = settings.profile(listener.address());
     tracing::info!(name = profile.name, address = profile.address, blocks = labels.len(), "started");
@@ -59,7 +44,7 @@ pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
         .with_receipt_key(receipt_key)
         .with_unreadable(unreadable);
     node.check_programs_with(retune_shell::spawn_checker);
-    if let Some(predecessor) = attach_witness(&mut store, &settings, node.boot()) {
+    if let Some(predecessor) = attach_witnesses(&mut store, &settings, node.boot()) {
         node.inherit_disk_from(predecessor);
     }
     let mut shell = Shell {
@@ -68,7 +53,7 @@ pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
         events,
         disk_events,
         workers: Workers::start(settings.cores, &store.reader(), &answers),
-        reads: reader::start(store.reader(), answers),
+        reads: Reads::start(store.reader(), &answers),
         writer: Writer::new(store, outcomes),
         overhead: Overhead::new(settings.memory_bytes),
         settings,
@@ -79,88 +64,10 @@ pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
         disk_trouble: None,
     };
     // A write would keep the release that made a store of format 1 from opening it, so that waits for the first view.
-    if !shell.settings.dir.join(MEMO_FILE).exists() {
+    if !shell.settings.dir().join(MEMO_FILE).exists() {
         shell.writer.start();
     }
     Err(shell.run().await)
-}
-
-fn open_store(settings: &Settings) -> retune_store::Result<(Store, Found)> {
-    let deadline = Instant::now() + PREDECESSOR_TIMEOUT;
-    loop {
-        match Store::open(&settings.dir, settings.disk_bytes) {
-            Err(retune_store::Error::Locked(_)) if Instant::now() < deadline => {
-                std::thread::sleep(PREDECESSOR_TIMEOUT / 200)
-            }
-            opened => return opened,
-        }
-    }
-}
-
-/// Returns the boot of the last process, if the store provably has all that it synced.
-fn attach_witness(store: &mut Store, settings: &Settings, boot: u64) -> Option<u64> {
-    let folder = PathBuf::from(format!("/dev/shm/retune-witnesses-{}", rustix::process::geteuid().as_raw()));
-    let witness = Witness::open(&folder, &settings.dir, &settings.name, boot).inspect_err(|error| {
-        let folder = folder.display();
-        tracing::warn!(
-            "cannot use {folder}: {error}; after its next restart this node will have to catch up"
-        );
-    });
-    let predecessor = store.attach_witness(witness.ok()?);
-    crate::spawn("witnesses", move || Witness::remove_orphans(&folder));
-    predecessor
-}
-
-/// Each block on disk, with the length of its body.
-type Recovered = Vec<(Label, usize)>;
-
-/// The labels are `None` if any cannot be read. The store has checked them, so another version must have written it.
-fn recover(settings: &Settings) -> retune_store::Result<(Store, Option<Recovered>, Option<Vec<u8>>)> {
-    let (store, found) = open_store(settings)?;
-    if let Some(path) = &found.set_aside {
-        let path = path.display();
-        tracing::warn!(
-            "the store was unreadable and has been moved to {path}; it may have the last copy of some input, so keep \
-             it until the output of all that was acknowledged so far has been read"
-        );
-    }
-    if found.damaged {
-        tracing::warn!("the store is damaged; what is missing will be copied from other nodes");
-    }
-    let labels =
-        found.labels.iter().map(|(label, len)| Some((Label::decode(label)?, *len as usize))).collect();
-    let memo = match found.memo {
-        Some(memo) => {
-            let _ = std::fs::remove_file(settings.dir.join(MEMO_FILE));
-            Some(memo)
-        }
-        None => load_memo_file(settings)?,
-    };
-    Ok((store, labels, memo))
-}
-
-fn load_memo_file(settings: &Settings) -> retune_store::Result<Option<Vec<u8>>> {
-    match retune_store::SmallFile::named(&settings.dir, MEMO_FILE).load() {
-        Err(retune_store::Error::Corrupt) => {
-            tracing::warn!("the memo is damaged, so this node will believe any controller");
-            Ok(None)
-        }
-        other => other,
-    }
-}
-
-/// Returns the blocks that cannot be read. The folder may have been put back from a backup, so no block counts as a
-/// copy merely because the journal lists it.
-fn read_back(store: &Store, blocks: &Recovered) -> Vec<Label> {
-    if !blocks.is_empty() {
-        let bytes: usize = blocks.iter().map(|(_, len)| len).sum();
-        tracing::info!(blocks = blocks.len(), bytes, "checking the blocks on disk before joining");
-    }
-    let unreadable = store.reader().unreadable();
-    if !unreadable.is_empty() {
-        tracing::warn!(blocks = unreadable.len(), "some blocks are unreadable; keeping them and retrying");
-    }
-    unreadable.iter().filter_map(|label| Label::decode(label)).collect()
 }
 
 struct Shell {
@@ -173,7 +80,7 @@ struct Shell {
     events: UnboundedReceiver<Event>,
     disk_events: UnboundedReceiver<Vec<Event>>,
     workers: Workers,
-    reads: Sender<Label>,
+    reads: Reads,
     writer: Writer,
     /// What the log last said of each, so that it is said once.
     refusal: Option<ViewRefusal>,
@@ -255,7 +162,7 @@ impl Shell {
             Effect::Remember(memo) => self.writer.remember(memo),
             Effect::SyncMemo => self.writer.send(Change::SyncMemo),
             Effect::ProbeDisk { bytes } => self.writer.send(Change::Probe(bytes)),
-            Effect::Read(label) => self.reads.send(label).expect("the reader outlives the shell"),
+            Effect::Read(label) => self.reads.send(label),
             Effect::Prepare { run, shards, tables } => {
                 self.reserve(run);
                 self.workers.prepare(run, shards, tables);

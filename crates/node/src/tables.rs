@@ -9,14 +9,14 @@ use retune_exec::Tables;
 use retune_graph::{Position, TableId};
 use retune_protocol::block::{Hash, Label};
 use retune_protocol::node::TableIndex;
-use retune_store::Reader;
+use retune_store::DrivesReader;
 
 use crate::lock;
 use crate::reader::read;
 
 pub struct StoredTables<'a> {
     index: &'a TableIndex,
-    store: &'a Reader,
+    store: &'a DrivesReader,
     /// Several shards in a row usually want slices of the same rows.
     last: Mutex<Option<(Hash, Range<usize>, Bytes)>>,
     /// The next rows usually begin in it.
@@ -24,7 +24,7 @@ pub struct StoredTables<'a> {
 }
 
 impl<'a> StoredTables<'a> {
-    pub fn new(index: &'a TableIndex, store: &'a Reader) -> Self {
+    pub fn new(index: &'a TableIndex, store: &'a DrivesReader) -> Self {
         StoredTables { index, store, last: Mutex::default(), last_chunk: Mutex::default() }
     }
 

@@ -152,6 +152,10 @@ fn view() -> View {
                 "exposed_until": 308, "is_summary": true,
             }],
         })),
+        ends: section(json!({
+            "emptied": [309], "unproven": {"310": {"since": 311, "waiver": "Awaited"}},
+            "resumptions": [{"version": 312, "source": 313, "from": 314, "limit": 315, "follows_a_loss": true}],
+        })),
         tables: section(json!([{
             "update": 301, "table": 302, "hash": vec![200; 32], "chunk_hashes": [vec![201; 32]], "bytes": 303,
             "origin": "o", "from": 304, "expired": true,

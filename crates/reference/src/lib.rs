@@ -60,6 +60,8 @@ pub struct Interpreter<'a> {
     queues: Vec<Queue>,
     /// The next firing of each stage.
     firings: Vec<u64>,
+    /// The stages that were removed before it began. It has neither their state nor the tokens that they would read.
+    removed: Vec<bool>,
     /// The next token of each output.
     taken: Vec<u64>,
 }
@@ -75,7 +77,8 @@ impl<'a> Interpreter<'a> {
             queue
         });
         let (firings, taken) = (vec![0; graph.stages.len()], vec![0; graph.outputs.len()]);
-        Interpreter { graph, tables, queues: queues.collect(), firings, taken }
+        let removed = vec![false; graph.stages.len()];
+        Interpreter { graph, tables, queues: queues.collect(), firings, removed, taken }
     }
 
     /// Starts at `front`, given parts that cover its [`Graph::carry`]. Each input is wanted from
@@ -90,6 +93,7 @@ impl<'a> Interpreter<'a> {
         let mut first = graph.first_needed(front);
         for (index, stage) in graph.stages.iter().enumerate() {
             this.firings[index] = front.firings[index];
+            this.removed[index] = stage.life.is_over(front.position());
             if !stage.is_sequential() {
                 let again = stage.writes.iter().map(|write| first[write.stream.0] / write.push).min();
                 this.firings[index] = again.expect("a stage writes something");
@@ -171,9 +175,10 @@ impl<'a> Interpreter<'a> {
     fn can_fire(&self, stage: StageId) -> bool {
         let mut reads = self.graph[stage].reads.iter();
         let firing = self.firings[stage.0];
-        reads.all(|read| {
-            read.items(&(firing..firing + 1)).end <= read.delay + self.queues[read.stream.0].end()
-        })
+        !self.removed[stage.0]
+            && reads.all(|read| {
+                read.items(&(firing..firing + 1)).end <= read.delay + self.queues[read.stream.0].end()
+            })
     }
 
     fn fire(&mut self, id: StageId, abandoned: &dyn Fn() -> bool) -> Result<(), Fault> {
@@ -230,7 +235,8 @@ impl<'a> Interpreter<'a> {
 
     /// Drops the tokens of a stream that all its readers have passed.
     fn forget(&mut self, stream: StreamId) {
-        let reads = self.graph.stages.iter().zip(&self.firings).flat_map(|(stage, firing)| {
+        let stages = self.graph.stages.iter().zip(&self.firings).zip(&self.removed);
+        let reads = stages.filter(|(_, is_removed)| !**is_removed).flat_map(|((stage, firing), _)| {
             let reads = stage.reads.iter().filter(|read| read.stream == stream);
             reads.map(move |read| read.first_item(*firing).saturating_sub(read.delay))
         });

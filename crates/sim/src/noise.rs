@@ -20,7 +20,7 @@ impl Scenario {
         let workload = &mut scenario.programs[0];
         let period = COST.div_f64(LOAD * NODES as f64);
         workload.lengthen(length.div_duration_f64(period) as u64, period);
-        (workload.cost, workload.hedging, workload.tune) = (COST, true, true);
+        (workload.cost, workload.tune) = (COST, true);
         (workload.switches, workload.table_updates, workload.lead) = (Vec::new(), Vec::new(), None);
         let pauses = (0..length.as_secs() * NODES as u64 / 10).map(|_| {
             let seconds = 0.02 / chance.within(1e-9..1.0f64).powf(1.0 / 1.2);

@@ -13,6 +13,7 @@
 //! 5. No write or free reaches the disk without the [memo](Store::set_memo) that was set before it, or a later one.
 //!
 //! They hold for a file that only the store has written. [`Reader::unreadable`] is for one that may be a copy.
+//! [`Drives`] makes one store of several.
 //!
 //! ```
 //! use retune_store::{Record, Store, checksum};
@@ -27,6 +28,7 @@
 
 mod canary;
 mod disk;
+mod drives;
 mod file_name;
 mod headroom;
 mod huge_pages;
@@ -48,6 +50,7 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 
+pub use drives::{Drives, DrivesReader};
 pub use lock::Lock;
 pub use recover::Found;
 pub use small_file::SmallFile;

@@ -65,6 +65,13 @@ pub struct Store {
     _lock: Option<Lock>,
 }
 
+/// An estimate of the pages that a store can still fill, within its allowance and its file system.
+pub(crate) struct Room {
+    pub free: i64,
+    /// So many of them are headroom.
+    pub kept: i64,
+}
+
 /// Reads records from any thread, while the store goes on writing.
 #[derive(Clone)]
 pub struct Reader {
@@ -127,6 +134,11 @@ impl Store {
         let (witness, end) = (self.witness.insert(witness), self.synced_end?);
         witness.record(end);
         witness.proven_writer(end)
+    }
+
+    #[cfg(test)]
+    pub(crate) fn generation(&self) -> u64 {
+        self.head.generation
     }
 
     pub fn reader(&self) -> Reader {
@@ -203,6 +215,25 @@ impl Store {
     /// its records are kept at a restart, even if they cannot be read.
     pub fn prove(&mut self) -> Result<()> {
         if self.is_proven { Ok(()) } else { self.write(&[]) }
+    }
+
+    pub(crate) fn is_proven(&self) -> bool {
+        self.is_proven
+    }
+
+    /// Whether a restart could find records that were freed, or whose write failed.
+    pub(crate) fn has_unsynced_frees(&self) -> bool {
+        !self.freed.is_empty() || self.next_leaf.is_none()
+    }
+
+    pub(crate) fn room(&self) -> Room {
+        let disk = &self.reader.disk;
+        let reach = disk.free_pages().unwrap_or(0).saturating_add(disk.rewritable_pages());
+        let in_use = self.live_pages + pages(&self.head.extents);
+        Room {
+            free: reach.min(self.allowed_pages).cast_signed() - in_use.cast_signed(),
+            kept: self.headroom.unused_pages().min(self.allowed_pages).cast_signed(),
+        }
     }
 
     /// Whether its file has been deleted or replaced. The records can still be read, but would be lost with the process.
@@ -299,7 +330,7 @@ impl Store {
     ///
     /// Writing there again is slower, so call this only every so many seconds.
     pub fn shrink(&mut self) -> Result<()> {
-        if !self.freed.is_empty() || self.next_leaf.is_none() {
+        if self.has_unsynced_frees() {
             self.write(&[])?;
         }
         // The file system may have had no room before.
@@ -431,6 +462,10 @@ impl Store {
         sealed.push(head.seal_head()?);
         let mut writes = Writes::default();
         sealed.iter().for_each(|leaf| leaf.add_to(&mut writes));
+        // A store that was found damaged has no note yet, and gets none before the sync.
+        if let (Some(witness), Some(_)) = (&mut self.witness, self.synced_end) {
+            witness.announce(JournalEnd { nonce: head.nonce, leaves: first_group });
+        }
         writes.write_and_sync(&*self.reader.disk)?;
         self.head = head;
         self.synced(first_group);
@@ -538,6 +573,10 @@ impl Reader {
             let threads = [(); CHECK_THREADS].map(|()| scope.spawn(check));
             threads.into_iter().flat_map(|thread| thread.join().expect("a check panicked")).collect()
         })
+    }
+
+    pub(crate) fn holds(&self, label: &[u8]) -> bool {
+        self.places().contains_key(label)
     }
 
     fn places(&self) -> MutexGuard<'_, BTreeMap<Label, Place>> {

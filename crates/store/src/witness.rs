@@ -33,6 +33,10 @@ struct Note {
     store_folder: PathBuf,
     /// Where that path is valid. A process in another container may share the witnesses, but not see the store.
     mount_namespace: Option<u64>,
+    /// A journal that is being written in place of the one in `end`, and lists all of its records. It follows the other
+    /// fields in the file, since the notes of older releases lack it.
+    #[serde(skip)]
+    successor: Option<JournalEnd>,
 }
 
 fn mount_namespace() -> Option<u64> {
@@ -41,7 +45,9 @@ fn mount_namespace() -> Option<u64> {
 
 impl Note {
     fn read(path: &Path) -> Option<Note> {
-        postcard::from_bytes(unseal(&fs::read(path).ok()?).ok()?).ok()
+        let bytes = fs::read(path).ok()?;
+        let (note, rest) = postcard::take_from_bytes(unseal(&bytes).ok()?).ok()?;
+        Some(Note { successor: postcard::from_bytes(rest).unwrap_or(None), ..note })
     }
 
     /// Whether the store has been deleted, and is not only out of this process's sight. The number of a namespace is
@@ -109,8 +115,8 @@ impl Witness {
         let previous = Note::read(&path).or_else(|| unnamed_note(&folder.join(path_key)));
         let ancestors = postcard::to_stdvec(&ancestors(&store_folder)).expect("plain data");
         fs::write(own_folder.join(ANCESTORS_FILE), ancestors)?;
-        let note =
-            Note { writer, end: JournalEnd::default(), store_folder, mount_namespace: mount_namespace() };
+        let (end, mount_namespace) = (JournalEnd::default(), mount_namespace());
+        let note = Note { writer, end, store_folder, mount_namespace, successor: None };
         Ok(Witness { file: File::create(path)?, note, previous, _lock: lock })
     }
 
@@ -133,13 +139,24 @@ impl Witness {
 
     /// The last process, if a journal that is whole up to `found` has all that it synced.
     pub(crate) fn proven_writer(&self, found: JournalEnd) -> Option<u64> {
-        let Note { writer, end, .. } = self.previous.as_ref()?;
-        (found.nonce == end.nonce && found.leaves >= end.leaves).then_some(*writer)
+        let Note { writer, end, successor, .. } = self.previous.as_ref()?;
+        let reaches = |end: &JournalEnd| found.nonce == end.nonce && found.leaves >= end.leaves;
+        (reaches(end) || successor.as_ref().is_some_and(reaches)).then_some(*writer)
     }
 
     pub(crate) fn record(&mut self, end: JournalEnd) {
-        self.note.end = end;
-        let bytes = postcard::to_stdvec(&self.note);
+        (self.note.end, self.note.successor) = (end, None);
+        self.save();
+    }
+
+    /// Call before a new journal is written. A process that is killed during its sync leaves it whole, and unrecorded.
+    pub(crate) fn announce(&mut self, successor: JournalEnd) {
+        self.note.successor = Some(successor);
+        self.save();
+    }
+
+    fn save(&mut self) {
+        let bytes = postcard::to_stdvec(&(&self.note, self.note.successor));
         if !bytes.is_ok_and(|bytes| self.file.write_all_at(&seal(&bytes), 0).is_ok()) {
             // An outdated note would vouch for an old copy of the store.
             self.file.set_len(0).expect("a file in memory can always be emptied");

@@ -9,6 +9,7 @@ use wide::{i16x8, u8x16};
 const TILE: usize = 1024;
 /// The rows that are read side by side, so that tokens are written in whole vectors.
 const BAND: usize = 8;
+const CACHE_LINE: usize = 64;
 
 /// Fills each token with one cell of each row.
 pub fn interleave(rows: &[&[u8]], cell_bytes: usize, tokens: &mut [u8]) {
@@ -17,10 +18,15 @@ pub fn interleave(rows: &[&[u8]], cell_bytes: usize, tokens: &mut [u8]) {
         return tokens.copy_from_slice(&row[..tokens.len()]);
     }
     for (tile, tokens) in tokens.chunks_mut(TILE * token_bytes).enumerate() {
-        let skipped = tile * TILE * cell_bytes;
+        let (skipped, length) = (tile * TILE * cell_bytes, tokens.len() / rows.len());
         let (width, mut column) = (rows.len(), 0);
         while column < width {
             let row = |at: usize| &rows[column + at][skipped..];
+            // Those of the next band, which after the last is the first of the next tile.
+            let next_row = |at: usize| match rows.get(column + BAND + at) {
+                Some(row) => (*row, skipped),
+                None => (rows[at], skipped + length),
+            };
             // Small cells are usual, and a call of `memcpy` for each would be slow.
             column += match (cell_bytes, width - column) {
                 (1, 16..) => bytes::<16>(from_fn(row), tokens, width, column),
@@ -28,7 +34,7 @@ pub fn interleave(rows: &[&[u8]], cell_bytes: usize, tokens: &mut [u8]) {
                 (1, 4..) => bytes::<4>(from_fn(row), tokens, width, column),
                 (1, 2..) => bytes::<2>(from_fn(row), tokens, width, column),
                 (1, _) => cells::<1, 1>(from_fn(row), tokens, width, column),
-                (2, BAND..) => squares(from_fn(row), tokens, width, column),
+                (2, BAND..) => squares(from_fn(row), from_fn(next_row), tokens, width, column),
                 (2, 2..) => cells::<2, 2>(from_fn(row), tokens, width, column),
                 (2, _) => cells::<2, 1>(from_fn(row), tokens, width, column),
                 (4, 2..) => cells::<4, 2>(from_fn(row), tokens, width, column),
@@ -73,11 +79,28 @@ fn bytes<const N: usize>(rows: [&[u8]; N], tokens: &mut [u8], width: usize, colu
 }
 
 /// Transposes eight samples of eight rows at a time, in vector registers. Returns 8.
-fn squares(rows: [&[u8]; BAND], tokens: &mut [u8], width: usize, column: usize) -> usize {
+///
+/// Neither side is in the cache, and the processor foresees neither. So this fetches the `next` rows, each from an offset
+/// on, and its share of the tokens that follow.
+fn squares(
+    rows: [&[u8]; BAND],
+    next: [(&[u8], usize); BAND],
+    tokens: &mut [u8],
+    width: usize,
+    column: usize,
+) -> usize {
+    const SQUARE_BYTES: usize = 2 * BAND * BAND;
+    let (block_bytes, share) = (2 * BAND * width, tokens.len() + tokens.len() / width * column);
     let mut blocks = tokens.as_chunks_mut::<2>().0.chunks_exact_mut(BAND * width);
     let count = blocks.len();
     let vectors = rows.map(|row| &row.as_chunks::<{ 2 * BAND }>().0[..count]);
     for (index, block) in blocks.by_ref().enumerate() {
+        for (row, start) in &next[index % 4 * 2..][..2] {
+            prefetch(row, start + index / 4 * CACHE_LINE);
+        }
+        let later = share + index * SQUARE_BYTES - index * block_bytes;
+        prefetch(block.as_flattened(), later);
+        prefetch(block.as_flattened(), later + CACHE_LINE);
         let square = i16x8::transpose(from_fn(|row| cast(vectors[row][index])));
         for (token, cells) in block.chunks_exact_mut(width).zip(square) {
             token[column..][..BAND].copy_from_slice(&cast::<_, [[u8; 2]; BAND]>(cells));
@@ -89,6 +112,18 @@ fn squares(rows: [&[u8]; BAND], tokens: &mut [u8], width: usize, column: usize) 
         width,
         column,
     )
+}
+
+/// `offset` may lie beyond the end of `bytes`.
+#[allow(unsafe_code)]
+#[inline(always)]
+fn prefetch(bytes: &[u8], offset: usize) {
+    let _address = bytes.as_ptr().wrapping_add(offset);
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 processor has the instruction, and it accepts any address.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(_address.cast())
+    }
 }
 
 /// Copies the cells of `N` rows one by one. Returns `N`.

@@ -48,7 +48,6 @@ struct Submission {
     keep: Option<f64>,
     give_up_after: Option<f64>,
     tune: Option<bool>,
-    hedging: Option<bool>,
     dealing: Option<Dealing>,
     subscriptions: Option<Vec<String>>,
     #[serde(default)]
@@ -369,7 +368,6 @@ impl Submission {
             fixed_tables: self.fixed_tables.unwrap_or(usual.fixed_tables),
             lead: seconds(self.lead, usual.lead)?,
             keep: seconds(self.keep, usual.keep)?,
-            hedging: self.hedging.unwrap_or(usual.hedging),
             dealing: self.dealing.unwrap_or(usual.dealing),
             tune: self.tune.unwrap_or(usual.tune),
             first_plan: self.first_plan.switch(&loaded.graph)?,

@@ -90,10 +90,7 @@ class Scheduler:
         """Makes every check, and only then changes anything."""
         archive, instrument, control = self._archive, self._instrument, self._control
         self._stamp = self._file_stamp()
-        status = self._status()
-        while status["state"] == "loading":
-            time.sleep(POLL_SECONDS)
-            status = self._status()
+        status = self._settled_status()
         run = status["run"]
         if archive.progress.run not in (None, run and run["id"]):
             raise ScheduleError(
@@ -120,7 +117,7 @@ class Scheduler:
             log.info(f"submitted {instrument.telescope.program}; the gateways can start")
         for cluster in (control, self._reader):
             cluster._client = cluster._client.tables()[0]
-        run = self._status()["run"]
+        run = self._settled_status()["run"]
         if archive.progress.decided is None or not self._is_subscribed(run):
             with archive.changing() as progress:
                 progress.run, progress.decided = run["id"], None
@@ -132,6 +129,12 @@ class Scheduler:
             with archive.changing() as progress:
                 progress.decided = control._client.history()[0]
         log.info(f"following {self._schedule.path}")
+
+    def _settled_status(self) -> dict[str, Any]:
+        """Waits while a run is loading, and like every other request, while the control store hangs."""
+        while not (status := self._control.status())["confirmed"] or status["state"] == "loading":
+            time.sleep(POLL_SECONDS)
+        return status
 
     def _status(self) -> dict[str, Any]:
         if not (status := self._control.status())["confirmed"]:

@@ -44,8 +44,8 @@ const BUGS: &[Bug] = &[
         name: "let a standby drop whatever is acknowledged",
         breaks: "conserved",
         file: "gateway/src/window.rs",
-        sound: "gaps(span.range(), self.real[span.lane].within(span.range()))",
-        broken: "gaps(span.range(), self.real[span.lane].within(span.range())).filter(|_| self.sent.is_some())",
+        sound: "gaps(run.clone(), self.real[lane].within(run))",
+        broken: "gaps(run.clone(), self.real[lane].within(run)).filter(|_| self.sent.is_some())",
     },
     Bug {
         name: "leave early packets out of the buffer's bound",

@@ -96,13 +96,10 @@ struct Changes {
     #[arg(long)]
     plan: Option<String>,
     /// Freeze the plan
-    // `no_tune` and `no_hedging` in submit.rs say when to use these two.
+    // `no_tune` in submit.rs says when to use this.
     #[arg(long)]
     no_tuner: bool,
-    /// Never repeat late work
-    #[arg(long)]
-    no_hedging: bool,
-    /// How input finds its holders: queue, push (without grants) or ring (without a dealer)
+    /// How input finds its holders: queue, or ring (without a dealer)
     #[arg(long, value_name = "HOW")]
     dealing: Option<Dealing>,
     /// Send and store all eight bits of every byte, as if the input were too loud to pack
@@ -253,7 +250,6 @@ impl Changes {
         cluster.encrypted |= self.encrypted;
         cluster.least_rights |= self.least_rights;
         cluster.tuner &= !self.no_tuner;
-        cluster.hedging &= !self.no_hedging;
         cluster.dealing = self.dealing.unwrap_or(cluster.dealing);
         cluster.packing &= !self.no_packing;
         anyhow::ensure!(

@@ -13,7 +13,7 @@ impl GiveUp {
         cluster.with_client(async |client| {
             let losses = client.give_up().await.into_diagnostic()?;
             if losses.is_empty() {
-                say!("no input was lost; sources wait no longer for the nodes that are down");
+                say!("no input is known to be lost; new sources wait no longer");
             }
             losses.iter().for_each(|loss| say!("{loss}"));
             Ok(())

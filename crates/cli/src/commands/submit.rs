@@ -57,14 +57,7 @@ pub struct Submit {
     // choose plans by hand. See journal/tuner-phases.md.
     #[arg(long)]
     no_tune: bool,
-    /// Never ask a second node for work that is late
-    // Saves the work that a second request repeats. No figure is recorded for that, or for the delay that it
-    // costs. Off because a second request is the last resort against a slow or paused node. Turn it on only
-    // to measure hedging, as with scenarios/faults/hedging.toml. No journal entry covers this switch;
-    // journal/dealing.md says when work is repeated, and docs/clients.md lists the flag.
-    #[arg(long)]
-    no_hedging: bool,
-    /// How input finds its holders: queue, or as yardsticks push (without grants) or ring (without a dealer)
+    /// How input finds its holders: queue, or as a yardstick ring (without a dealer)
     #[arg(long, value_name = "HOW", default_value = "queue")]
     dealing: Dealing,
     #[command(flatten)]
@@ -78,7 +71,6 @@ impl Submit {
         let options = SubmitOptions {
             fixed_tables: self.fixed_tables,
             lead: self.lead.unwrap_or(usual.lead),
-            hedging: !self.no_hedging,
             dealing: self.dealing,
             tune: !self.no_tune,
             first_plan: self.plan.switch(&loaded.graph)?,

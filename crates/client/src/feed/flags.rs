@@ -150,4 +150,8 @@ impl FlagFeed {
     pub async fn checkpoint(&mut self) -> Result<()> {
         self.sink.source.checkpoint().await
     }
+
+    pub async fn leave(&mut self) -> Result<()> {
+        self.sink.source.leave().await
+    }
 }

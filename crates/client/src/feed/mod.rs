@@ -250,10 +250,17 @@ impl Feed {
             if let Some(flags) = flags {
                 flags.close().await?;
             }
-        } else if self.record_due.is_none() {
+            return Ok(());
+        }
+        if self.record_due.is_none() {
             self.record.log.finish();
             self.record.pending_flags.take_if(|_| flags.is_some());
             self.source.keep(self.record).await?;
+        }
+        // The file is safe by now, even if another source has taken a slice since.
+        _ = self.source.leave().await;
+        if let Some(mut flags) = flags {
+            _ = flags.leave().await;
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! The gateway between digitisers, which cannot be slowed, and a cluster, which loses nothing.
 //!
-//! [`retune_gateway`] makes every decision, and this module does its I/O. One thread reads the socket, one decodes the
-//! packets, and one writes the salvage file. One task reports to the controller, talks to the slice's other gateways,
+//! [`retune_gateway`] makes every decision, and this module does its I/O. The threads of `listener` read
+//! and decode the packets, and one writes the salvage file. One task reports to the controller, talks to the slice's other gateways,
 //! and feeds the cluster.
 //!
 //! To the cluster, the active gateway is an ordinary source of two inputs: the samples, with zeros where none came, and
@@ -10,6 +10,7 @@
 
 mod active;
 mod anchor;
+mod arrivals;
 mod counts;
 mod coverage;
 mod decoder;
@@ -23,6 +24,7 @@ mod options;
 mod placement;
 mod post;
 mod programs;
+mod reader;
 mod reporter;
 mod salvager;
 mod shared;
@@ -181,12 +183,13 @@ impl Gateway {
 
         // Another process may join a multicast group on another interface, and then its packets come to us too.
         let has_credentials = post.client.access.security.has_credentials();
-        let queue_bytes = options.undecoded_bytes();
+        let (queue_bytes, byte_rate) =
+            (options.undecoded_bytes(), post.settings.bytes_in(Duration::from_secs(1)));
         let admits = move |sender: IpAddr| {
             (has_credentials || sender.to_canonical().is_loopback())
                 && (options.senders.is_empty() || options.senders.iter().any(|it| it.contains(sender)))
         };
-        let listener = Listener::start(socket, queue_bytes, admits, shared.clone())?;
+        let listener = Listener::start(socket, queue_bytes, byte_rate, admits, shared.clone())?;
         Ok(Gateway { post, shared, reporter, links, listener, role, inlets })
     }
 

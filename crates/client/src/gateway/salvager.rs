@@ -6,12 +6,16 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{
+    AtomicBool, AtomicU64,
+    Ordering::{Acquire, Relaxed, Release},
+};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, OnceLock};
 use std::thread::{Builder, JoinHandle};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
+use bytes::Bytes;
 use retune_formats::Timestamp;
 use retune_formats::durable::sync_folder;
 use retune_formats::spead::Arrival;
@@ -26,8 +30,12 @@ use crate::{Error, Result};
 
 /// The file is written after so many packets, or when no more are waiting.
 const MAX_BATCH: usize = 256;
+/// A file that is full is offered no samples for this long, since copying them would take the stream's processor time.
+const FULL_INTERVAL: Duration = Duration::from_millis(10);
 /// With more senders than this that contradict the layout, some are noted twice.
 const MAX_CONTRADICTORS: usize = 1 << 14;
+
+const TOO_SLOW: &str = "its disk is too slow";
 
 /// With no limit given, the file may always take so much, and more as long as this share of its disk stays free.
 const ASSURED_BYTES: u64 = 4 << 30;
@@ -75,6 +83,8 @@ type Written = (Arc<File>, u64);
 struct SalvageFile {
     options: SalvageOptions,
     queued_bytes: AtomicU64,
+    /// Whether it has just had no room for a packet.
+    is_full: AtomicBool,
     salvaged: AtomicU64,
     unsaved: AtomicU64,
     /// How many files have been moved away, replaced or cut. Each is followed by one with a new name.
@@ -117,8 +127,9 @@ pub(super) fn new_path(folder: Option<&Path>, slice: &str) -> Result<PathBuf> {
 impl Salvager {
     /// The file is created when the first packet comes.
     pub fn start(options: SalvageOptions) -> Salvager {
-        let (queued_bytes, salvaged, unsaved, rotations, problem) = Default::default();
-        let file = Arc::new(SalvageFile { options, queued_bytes, salvaged, unsaved, rotations, problem });
+        let (queued_bytes, is_full, salvaged, unsaved, rotations, problem) = Default::default();
+        let file =
+            Arc::new(SalvageFile { options, queued_bytes, is_full, salvaged, unsaved, rotations, problem });
         let ((queue, records), shared) = (channel(), file.clone());
         let write = move || {
             let (written, unsynced) = channel();
@@ -143,15 +154,18 @@ impl Salvager {
         self.save(Queued { arrival, bytes: datagram.len(), encode: Box::new(|| datagram) }, spare_bytes);
     }
 
-    fn save(&mut self, packet: Queued, spare_bytes: usize) {
+    fn is_backed_up(&self, spare_bytes: usize) -> bool {
         let SalvageFile { options, queued_bytes, .. } = &*self.file;
-        let max_queued_bytes = (options.max_queued_bytes + spare_bytes) as u64;
+        self.is_queue_limited && queued_bytes.load(Relaxed) > (options.max_queued_bytes + spare_bytes) as u64
+    }
+
+    fn save(&mut self, packet: Queued, spare_bytes: usize) {
         let problem = if packet.bytes > MAX_DATAGRAM_BYTES {
             "a datagram is too long for it"
-        } else if self.is_queue_limited && queued_bytes.load(Relaxed) > max_queued_bytes {
-            "its disk is too slow"
+        } else if self.is_backed_up(spare_bytes) {
+            TOO_SLOW
         } else {
-            queued_bytes.fetch_add(packet.footprint(), Relaxed);
+            self.file.queued_bytes.fetch_add(packet.footprint(), Relaxed);
             match self.writer.as_ref().map(|(queue, _)| queue.send(packet)) {
                 Some(Ok(())) => return,
                 _ => "its writer has ended",
@@ -167,6 +181,13 @@ impl Salvager {
         settings: &Settings,
         spare_bytes: usize,
     ) {
+        if self.is_backed_up(spare_bytes) || (self.is_queue_limited && self.file.is_full.load(Acquire)) {
+            // If it is full, that has been given as the reason already.
+            return self.file.lose(salvaged.bytes.len().div_ceil(Fragment::MAX_BYTES) as u64, TOO_SLOW);
+        }
+        // A loan would keep its whole batch from being used again.
+        let is_lent = !salvaged.bytes.is_unique();
+        let kept = if is_lent { Bytes::copy_from_slice(&salvaged.bytes) } else { salvaged.bytes.clone() };
         let Settings { tiling, origin, step, .. } = settings;
         let (ranges, order) =
             (tiling.ranges_of(salvaged.lane), tiling.order().map(|it| (it.axes.clone(), it.samples)));
@@ -176,7 +197,7 @@ impl Salvager {
         let first =
             (salvaged.timestamp.wrapping_sub(*origin).cast_signed() / step.cast_signed()).cast_unsigned();
         let offsets = (salvaged.offset..).step_by(Fragment::MAX_BYTES);
-        for (bytes, offset) in salvaged.bytes.chunks(Fragment::MAX_BYTES).zip(offsets) {
+        for (bytes, offset) in kept.chunks(Fragment::MAX_BYTES).zip(offsets) {
             let samples = (offset / unit_bytes * unit) as u64;
             let fragment = Fragment {
                 timestamp: salvaged.timestamp.wrapping_add(samples.wrapping_mul(*step)),
@@ -193,7 +214,7 @@ impl Salvager {
                 bytes: &[],
             };
             self.fragments += 1;
-            let (samples, index) = (salvaged.bytes.slice_ref(bytes), self.fragments);
+            let (samples, index) = (kept.slice_ref(bytes), self.fragments);
             let encode = Box::new(move || Fragment { bytes: &samples, ..fragment }.encode(index));
             self.save(Queued { arrival, bytes: bytes.len(), encode }, spare_bytes);
         }
@@ -276,7 +297,7 @@ impl SalvageFile {
     /// An error costs only its own batch, since the operator may make room at any time.
     fn keep_writing(&self, records: &Receiver<Queued>, written: Sender<Written>) {
         let mut open: Option<OpenFile> = None;
-        while let Ok(first) = records.recv() {
+        while let Some(first) = self.next_record(records) {
             let queued = Vec::from_iter([first].into_iter().chain(records.try_iter()).take(MAX_BATCH));
             let batch_bytes = queued.iter().map(Queued::footprint).sum();
             self.leave_if_displaced(&mut open);
@@ -291,6 +312,7 @@ impl SalvageFile {
                     None => self.lose(1, why),
                 }
             }
+            self.is_full.store(file_bytes > max_bytes, Release);
             let mut outcome = self.append(&mut open, &batch);
             // It may have been copied just before the write. A packet that is saved twice does no harm.
             if self.leave_if_displaced(&mut open) {
@@ -302,6 +324,14 @@ impl SalvageFile {
             }
             self.queued_bytes.fetch_sub(batch_bytes, Relaxed);
         }
+    }
+
+    fn next_record(&self, records: &Receiver<Queued>) -> Option<Queued> {
+        let soon = self.is_full.load(Relaxed).then(|| records.recv_timeout(FULL_INTERVAL).ok());
+        soon.flatten().or_else(|| {
+            self.is_full.store(false, Relaxed);
+            records.recv().ok()
+        })
     }
 
     /// Lets go of a file that has been deleted, replaced or cut, since a write to it would succeed and save nothing.

@@ -1,9 +1,10 @@
 //! The state machine behind a lock, with the salvage file and the counts that go with it.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::{Mutex, MutexGuard};
 use retune_formats::spead::{self, Arrival, Handler, Refusal, Verdict};
 use retune_gateway::{Gateway as Machine, Piece, Settings, Timestamp};
 use retune_graph::Shape;
@@ -116,11 +117,11 @@ impl Shared {
 
     /// It works after a panic too, so that the samples can still be salvaged.
     pub fn lock(&self) -> MutexGuard<'_, State> {
-        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+        self.state.lock()
     }
 
     pub fn decoder(&self) -> MutexGuard<'_, Decoder> {
-        self.decoder.lock().unwrap_or_else(PoisonError::into_inner)
+        self.decoder.lock()
     }
 
     pub fn verdicts(&self) -> Vec<Verdict> {

@@ -156,6 +156,19 @@ fn a_written_stage_is_cut_between_vectors_and_more_nodes_never_slow_it() {
     }
 }
 
+/// Nearly all of its time goes to `tanh`, which takes one lane at a time. So 8 lanes cost half of what 16 do.
+#[test]
+fn a_written_stage_that_calls_mathematics_is_cut_evenly() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/tuner/unseen/programs/comb.toml");
+    let graph = Arc::new(retune_stages::load(path, []).unwrap().graph);
+    let soften = StageId(graph.stages.iter().position(|stage| stage.name == "soften").unwrap());
+    let [half, whole] = [8, 16].map(|lanes| {
+        let slice = retune_graph::Slice([("voice".into(), 0..lanes)].into());
+        retune_compiler::seconds_by_stage(&graph, &[soften], &slice, &Machines::alike(3))[&soften]
+    });
+    assert!((0.5..0.7).contains(&(half / whole)), "{half} and {whole} s");
+}
+
 #[test]
 fn a_written_stage_without_state_is_dealt_whole_however_awkward_its_lanes() {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/tuner/unseen/programs/ranks.toml");

@@ -42,6 +42,11 @@ pub struct Arrival {
     pub time: Duration,
 }
 
+/// The payload of a datagram that is a packet. It is usually just the bytes of its [`Piece`].
+pub fn payload(datagram: &[u8]) -> Option<&[u8]> {
+    packet::Packet::parse(datagram).map(|it| it.payload)
+}
+
 /// A copy of a datagram that is kept for later.
 type Datagram = (Arrival, Vec<u8>);
 

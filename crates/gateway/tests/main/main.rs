@@ -7,6 +7,7 @@ mod digitiser;
 mod evidence;
 mod lagging;
 mod layout;
+mod loans;
 mod long_heaps;
 mod oracle;
 mod pieces;

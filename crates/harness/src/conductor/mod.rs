@@ -42,7 +42,6 @@ pub async fn submit(trial: &Trial, client: &Client) -> Result<()> {
     let options = SubmitOptions {
         fixed_tables: cluster.fixed_tables,
         lead: Duration::from_secs_f64(cluster.lead),
-        hedging: cluster.hedging,
         dealing: cluster.dealing,
         tune: cluster.tuner,
         first_plan: Switch { to: target(trial, client, cluster.plan.as_deref())?, ..Switch::default() },

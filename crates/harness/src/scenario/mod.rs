@@ -116,7 +116,6 @@ pub struct Cluster {
     // installed. Turn it on for faults of the leader or of etcd. See journal/control-store.md.
     pub etcd: bool,
     pub tuner: bool,
-    pub hedging: bool,
     pub dealing: Dealing,
     pub packing: bool,
     // As `retune submit --fixed-tables`, which says when to use it.
@@ -148,7 +147,6 @@ impl Default for Cluster {
             suppliers: 0,
             etcd: false,
             tuner: true,
-            hedging: true,
             dealing: Dealing::default(),
             packing: true,
             fixed_tables: false,

@@ -262,21 +262,31 @@ impl Body {
 
     /// A rough count of the machine instructions that these steps take.
     pub fn work(&self, steps: &[Step]) -> f64 {
+        self.work_with_calls_of(120.0, steps)
+    }
+
+    /// The same without the functions of mathematics, which are called for one lane at a time.
+    pub fn vector_work(&self, steps: &[Step]) -> f64 {
+        self.work_with_calls_of(0.0, steps)
+    }
+
+    fn work_with_calls_of(&self, call: f64, steps: &[Step]) -> f64 {
         const TURNS_IF_UNKNOWN: f64 = 16.0;
+        let within = |steps: &[Step]| self.work_with_calls_of(call, steps);
         let work = |step: &Step| match step {
-            Step::Compute(_, Operator::Maths(_), _) => 120.0,
+            Step::Compute(_, Operator::Maths(_), _) => call,
             Step::Compute(_, Operator::Divide | Operator::Remainder | Operator::Sqrt, _) => 10.0,
             Step::Compute(..) | Step::Check { .. } | Step::Leave(_) => 1.0,
             Step::Firing(_) | Step::Firings(_) | Step::Get(..) | Step::Set(..) => 0.0,
             Step::Load(_) | Step::Store(_) => 3.0,
             Step::Clear(array) => self[*array].elements() as f64,
-            Step::If { then, otherwise, .. } => 2.0 + self.work(then) + self.work(otherwise),
+            Step::If { then, otherwise, .. } => 2.0 + within(then) + within(otherwise),
             Step::Repeat { count, body, .. } => {
                 let most = self[*count].range.1;
                 let is_fair = self[*count].constant.is_some() && most < 1 << 32;
-                (if is_fair { most.max(0) as f64 } else { TURNS_IF_UNKNOWN }) * (2.0 + self.work(body))
+                (if is_fair { most.max(0) as f64 } else { TURNS_IF_UNKNOWN }) * (2.0 + within(body))
             }
-            Step::Scope(_, body) => self.work(body),
+            Step::Scope(_, body) => within(body),
         };
         steps.iter().map(work).sum()
     }

@@ -63,7 +63,14 @@ fn large_requests_that_wait_take_a_bounded_memory() {
     let (mut controller, strays) = (controller(1), vec![0..0; 4096]);
     let bytes = size_of_val(strays.as_slice());
     let found = Adopted { strays, ..Adopted::default() };
-    let adoption = Adoption { found, roster: ViewVersion(0), write_offs: None, needs_jury: true, host: None };
+    let adoption = Adoption {
+        found,
+        roster: ViewVersion(0),
+        write_offs: None,
+        is_renewal: false,
+        needs_jury: true,
+        host: None,
+    };
     let request =
         Request::Adopt { run: RUN, source: 0, incarnation: Incarnation(1), adoption, secret: SECRET };
     flood(&mut controller, 0..30, Right::Feed, &request);
@@ -74,6 +81,7 @@ fn large_requests_that_wait_take_a_bounded_memory() {
 fn a_mark_that_waits_costs_no_more_beside_many_sources() {
     let (acknowledged, note) = (FRAMES * FRAME, "note".to_owned());
     let request = Request::Mark {
+        is_last: false,
         run: RUN,
         source: 0,
         incarnation: Incarnation(1),
@@ -115,6 +123,7 @@ fn the_readers_of_a_thousand_subscriptions_are_found_without_a_search() {
         }
         for number in 0..readers {
             let report = ConsumerReport {
+                start: 0,
                 run: RUN,
                 subscription: format!("s{number}"),
                 output: 0,
@@ -217,6 +226,7 @@ fn nodes_and_readers_that_miss_hundreds_of_terms_can_still_follow() {
                 Message::Join { profile, boot: 1, predecessor: None, have, remembered: have }
             } else {
                 let report = ClientReport::Consumer(ConsumerReport {
+                    start: 0,
                     run: RUN,
                     subscription: "reader".into(),
                     output: 0,

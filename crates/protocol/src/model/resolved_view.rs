@@ -46,7 +46,6 @@ pub struct ResolvedRun {
     pub graph: Arc<Graph>,
     revision: usize,
     revisions: Revisions,
-    pub hedging: bool,
     /// By epoch: those in the log, and the one proposed.
     pub plans: BTreeMap<Epoch, Arc<Compiled>>,
     pub(super) succession: Succession,
@@ -222,7 +221,7 @@ impl ResolvedView {
 
     /// Whether runners turn to the homes for late input, and so keep links to them.
     pub(crate) fn gathers_from_homes(&self) -> bool {
-        self.homes.nodes().next().is_some() && self.run.as_ref().is_some_and(|run| run.hedging)
+        self.homes.nodes().next().is_some() && self.run.is_some()
     }
 
     /// The home of a block, if it is input.
@@ -344,7 +343,6 @@ impl ResolvedRun {
             id: run.id,
             revision,
             revisions,
-            hedging: run.hedging,
             succession: Succession::new(&view.plans, &plans),
             plans,
             floor: graph.front(floor, &ends),

@@ -290,7 +290,7 @@ impl Router<'_> {
                 |node: &NodeId| roster.is_alive(*node) && !self.resolved.view.is_spared(*node, job.epoch);
             if let Some(nodes) = plan.nodes(task) {
                 let nodes = nodes.iter().copied().filter(may_run).collect();
-                let width = if plan.is_mirrored(task.piece) && self.run.hedging { 2 } else { 1 };
+                let width = if plan.is_mirrored(task.piece) { 2 } else { 1 };
                 return Route { name, via, nodes, width, undealt: None, rival: None };
             }
             let frame = plan.home_frame(task);

@@ -4,10 +4,11 @@
 //! only the processor's.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use retune_compiler::Piece;
-use retune_graph::StageId;
+use retune_graph::{Graph, StageId};
 
 use super::bandwidth::Bandwidth;
 use crate::Time;
@@ -33,11 +34,19 @@ const MAX_STOP: Duration = ms(1500);
 pub(super) struct Kind {
     first_stage: StageId,
     stages: usize,
+    tile: u64,
 }
 
 impl Kind {
-    pub fn of(piece: &Piece) -> Kind {
-        Kind { first_stage: piece.stages[0], stages: piece.stages.len() }
+    pub fn of(graph: &Graph, piece: &Piece) -> Kind {
+        // Tiles are told apart for the sake of twins, which programs with state do not have.
+        let tile = if graph.is_sequential() { 0 } else { piece.tile };
+        Kind { first_stage: piece.stages[0], stages: piece.stages.len(), tile }
+    }
+
+    /// The kinds that differ from it only in their tiles.
+    pub fn with_any_tile(self) -> RangeInclusive<Kind> {
+        Kind { tile: 0, ..self }..=Kind { tile: u64::MAX, ..self }
     }
 }
 
@@ -175,7 +184,7 @@ impl Processor {
     }
 
     /// Stages' numbers mean something else in another run.
-    pub fn forget_stages(&mut self, graph: &retune_graph::Graph) {
+    pub fn forget_stages(&mut self, graph: &Graph) {
         self.costs.retain(|kind, _| graph.stages.get(kind.first_stage.0).is_some());
     }
 
@@ -191,9 +200,15 @@ impl Processor {
         self.speed.get().unwrap_or(1.0).max(MIN_SPEED)
     }
 
-    /// `None` until a task of the kind has finished here.
+    /// `None` until a task with these stages has finished here. Until one has with this tile, another tile stands in.
     pub fn cost(&self, kind: Kind, work: f64) -> Option<f64> {
-        Some(self.costs.get(&kind)?.get()? * work)
+        let alike =
+            || self.costs.range(kind.with_any_tile()).filter_map(|(_, cost)| cost.get()).reduce(f64::min);
+        Some(self.costs.get(&kind).and_then(Average::get).or_else(alike)? * work)
+    }
+
+    pub fn has_timed(&self, kind: Kind) -> bool {
+        self.costs.contains_key(&kind)
     }
 
     pub fn overhead(&self, bytes: usize) -> f64 {

@@ -6,9 +6,10 @@ use retune_graph::{Graph, Name};
 use serde::{Deserialize, Serialize};
 
 use super::status::OtherAxes;
+use crate::model::block::SourceId;
 use crate::model::frames::frame_tokens;
 use crate::model::resolved_view::ResolvedView;
-use crate::model::view::{Blocks, Loss};
+use crate::model::view::{Blocks, Loss, Resumption};
 
 /// A sentence names at most so many sources, and counts the rest.
 const MAX_NAMED_SOURCES: usize = 4;
@@ -24,6 +25,58 @@ pub struct LostInput {
     pub tokens: Vec<(u64, u64)>,
 }
 
+/// How far one source is known to have got.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceEnd {
+    pub input: String,
+    /// Along the input's first axis.
+    pub range: (usize, usize),
+    pub other_axes: OtherAxes,
+    pub tokens: u64,
+}
+
+/// A source has gone on from an end that could not be proved. Outputs that were made of its later tokens before that
+/// are void.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resumed {
+    pub from: SourceEnd,
+    /// If not, two hosts had only restarted with no proof that their disks were current.
+    pub follows_a_loss: bool,
+}
+
+impl SourceEnd {
+    pub(crate) fn of(resolved: &ResolvedView, source: SourceId, tokens: u64) -> SourceEnd {
+        let graph = &resolved.run.as_ref().expect("only a run has sources").graph;
+        let entry = &resolved.view.sources[source];
+        SourceEnd {
+            input: graph.inputs[entry.input].name.clone(),
+            range: (entry.range.first().start, entry.range.first().end),
+            other_axes: OtherAxes::of(graph, entry.input, &entry.range),
+            tokens,
+        }
+    }
+}
+
+impl Resumed {
+    pub(crate) fn of(resolved: &ResolvedView, resumption: &Resumption) -> Resumed {
+        let from = SourceEnd::of(resolved, resumption.source, resumption.from);
+        Resumed { from, follows_a_loss: resumption.follows_a_loss }
+    }
+}
+
+impl Display for SourceEnd {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let SourceEnd { input, range: (start, stop), other_axes, tokens } = self;
+        write!(f, "`{input}` {start}..{stop}{other_axes} from token {tokens} on")
+    }
+}
+
+impl Display for Resumed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "a new source sends {} after a loss; any output of that from before is void", self.from)
+    }
+}
+
 /// What was acknowledged, and is now on no node in service. It may yet come back with a node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Missing {
@@ -32,6 +85,8 @@ pub struct Missing {
     pub input: Vec<LostInput>,
     /// The position of the snapshot, if that is missing.
     pub snapshot: Option<u64>,
+    /// The sources that have gone, and may have had later tokens acknowledged by the lost nodes. Their successors wait.
+    pub unproven: Vec<SourceEnd>,
     /// If not, it was kept only for dumps.
     pub holds_up_output: bool,
     /// `None` if it is waited for until the operator gives it up.
@@ -71,12 +126,13 @@ impl LossStatus {
         };
         let sources = stretches.chunk_by(|a, b| a.0 == b.0).map(|stretches| {
             let (graph, entry) = (&run.graph, &resolved.view.sources[stretches[0].0]);
+            let SourceEnd { input, range, other_axes, .. } = SourceEnd::of(resolved, stretches[0].0, 0);
             let start =
                 |frame| frame_tokens(graph, entry.input, frame).start.min(entry.end.unwrap_or(u64::MAX));
             LostInput {
-                input: graph.inputs[entry.input].name.clone(),
-                range: (entry.range.first().start, entry.range.first().end),
-                other_axes: OtherAxes::of(graph, entry.input, &entry.range),
+                input,
+                range,
+                other_axes,
                 tokens: stretches
                     .iter()
                     .map(|(_, frames)| (start(frames.start), start(frames.end)))
@@ -135,7 +191,17 @@ fn list(input: &[LostInput], snapshot: Option<String>) -> String {
 impl Display for Missing {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let what = list(&self.input, self.snapshot.map(|at| format!("the snapshot at position {at}")));
-        write!(f, "input that was lost with {}: no node in service has {what}; ", self.nodes.join(", "))?;
+        write!(f, "input that was lost with {}: ", self.nodes.join(", "))?;
+        if !what.is_empty() {
+            write!(f, "no node in service has {what}; ")?;
+        }
+        if let Some((first, others)) = self.unproven.split_first() {
+            let others = if others.is_empty() { "" } else { ", among others" };
+            write!(
+                f,
+                "a source that has gone may have had {first} acknowledged{others}, so its successor waits; "
+            )?;
+        }
         match self.give_up_in_seconds {
             _ if !self.holds_up_output => write!(f, "it was kept only for dumps, so the run goes on"),
             Some(seconds) => write!(f, "it is given up in {seconds:.0} s, unless a node comes back with it"),

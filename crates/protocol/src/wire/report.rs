@@ -183,6 +183,8 @@ pub struct SourceReport {
     pub is_busy: bool,
     /// The first frame that it has not begun to send.
     pub next_frame: u64,
+    /// The token after the last that it has sent. `None` until it may write.
+    pub sent: Option<u64>,
     /// Whether it would give its turn to a successor.
     pub is_movable: bool,
     /// See [`Source::stored_frames`](crate::Source::stored_frames).
@@ -194,6 +196,8 @@ pub struct ConsumerReport {
     pub run: RunId,
     pub subscription: String,
     pub output: usize,
+    /// The token with which it began.
+    pub start: u64,
     pub confirmed: u64,
     /// Tokens that have arrived in order.
     pub delivered: u64,

@@ -132,6 +132,8 @@ pub enum Request {
         acknowledged: u64,
         note: String,
         end: bool,
+        /// Whether this incarnation sends no more tokens.
+        is_last: bool,
         secret: Secret,
     },
 
@@ -244,6 +246,8 @@ pub struct Adoption {
     pub roster: ViewVersion,
     /// The roster's version, if the recovery scan could finish only because nodes are written off in it.
     pub write_offs: Option<ViewVersion>,
+    /// Whether the same client wrote before, and goes on with all that it had not had acknowledged.
+    pub is_renewal: bool,
     /// Without one, only a member can write anything new.
     pub needs_jury: bool,
     /// Where the incarnation runs.

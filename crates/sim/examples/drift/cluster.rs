@@ -229,7 +229,7 @@ impl<'a> Cluster<'a> {
                 id,
                 program,
                 lead,
-                hedging: allowed.hedging,
+                hedging: true,
                 keep: Duration::ZERO,
                 dealing: allowed.dealing,
             },

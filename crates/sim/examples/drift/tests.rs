@@ -143,5 +143,5 @@ fn output_soon_recovers_when_nodes_with_heavy_state_slow_down() {
         figures.course.longest_slump(5.0..65.0, 66e6)
     });
     let slump = { slumps }.find(|&slump| slump > SECONDS_TO_NOTICE);
-    retune_sim::open_bug("F54", || assert_eq!(slump, None, "output was slow for so many seconds"));
+    assert_eq!(slump, None, "output was slow for so many seconds");
 }

@@ -120,7 +120,14 @@ impl World {
         // With two nodes in doubt, only a person can know that one of them will never be back.
         let is_asked = status.waiting_for.iter().any(|line| line.contains("retune forget"));
         let are_two_in_doubt = status.nodes.iter().filter(|node| node.in_doubt).count() > 1;
-        if self.mischief.has_lost_holders {
+        let missing = status.run.as_ref().and_then(|run| run.missing.as_ref());
+        // Within the promises, a node that is down may have the last copy of something, and will be back.
+        let is_away = |node: usize| {
+            !self.is_gone_for_good(node)
+                && status.nodes.iter().any(|it| it.name == format!("n{node}") && it.state == "down")
+        };
+        let is_successor_waiting = missing.is_some_and(|it| !it.unproven.is_empty());
+        if self.mischief.has_lost_holders || (is_successor_waiting && !(0..self.disks.len()).any(is_away)) {
             self.give_up_if_asked(&status);
         } else if is_asked && (are_two_in_doubt || self.has_input_with_no_sound_copy()) {
             for node in self.mischief.gone.clone() {

@@ -154,7 +154,7 @@ impl World {
 
     fn lose(&mut self, nodes: Vec<usize>, absence: Absence, duration: Duration) {
         self.mischief.has_lost_holders = true;
-        let Absence::Crashed(disk @ (Return::Empty | Return::Never)) = absence else {
+        let Absence::Crashed(disk @ (Return::Empty | Return::Stale | Return::Never)) = absence else {
             return self.take_away(&nodes, absence, duration);
         };
         for node in nodes {
@@ -162,7 +162,9 @@ impl World {
             self.note(format_args!("FAULT n{node} loses its disk, whatever is on it"));
             self.kill(pid, true);
             self.disks[node].image.blocks.keys().for_each(|&label| self.observer.destroyed(label));
-            (self.disks[node].image, self.disks[node].witness) = (Image::default(), None);
+            let instead =
+                if disk == Return::Stale { self.disks[node].backup.clone() } else { Image::default() };
+            (self.disks[node].image, self.disks[node].witness) = (instead, None);
             self.mischief.destroyed.insert(node, self.processes.len());
             self.tally.disks_destroyed += 1;
             match disk {
@@ -177,6 +179,7 @@ impl World {
         let missing = status.run.as_ref().and_then(|run| run.missing.as_ref());
         self.tally.losses.missing_in_status += u64::from(missing.is_some());
         self.tally.losses.only_kept_in_status += u64::from(missing.is_some_and(|it| !it.holds_up_output));
+        self.tally.losses.unproven_in_status += u64::from(missing.is_some_and(|it| !it.unproven.is_empty()));
         let is_asked = status.waiting_for.iter().any(|line| line.contains("retune give-up"));
         if is_asked && self.control.records.view.losses.give_up_after.is_none() {
             self.send_operator(Duration::ZERO, Errand::GiveUp);

@@ -11,7 +11,7 @@ use retune_graph::{Name, Part, Position};
 use retune_protocol::block::{Item, Key, Label};
 use retune_protocol::frames::standing_bytes;
 use retune_protocol::node::RELEASE_TIMEOUT;
-use retune_protocol::view::{RunId, View};
+use retune_protocol::view::{Adoptions, RunId, View};
 use retune_protocol::{Incarnation, Time};
 
 use super::flags::has_true_flags;
@@ -79,6 +79,19 @@ impl Fed {
 
     pub fn is_lost(&self, token: u64) -> bool {
         self.lost.iter().any(|tokens| tokens.contains(&token))
+    }
+
+    /// Forgets the bytes of the tokens from `from` on that the newest incarnation has not found. Returns how many had any.
+    pub(super) fn reopen(&mut self, from: u64, adoptions: &Adoptions) -> u64 {
+        let is_open = |&token: &u64| {
+            adoptions.found_until(token) == token && !self.is_lost(token) && !self.is_filled(token)
+        };
+        let open = Vec::from_iter((from..self.fixed.len() as u64).filter(is_open));
+        open.into_iter().filter_map(|token| self.fixed[token as usize].take()).count() as u64
+    }
+
+    pub(super) fn has_bytes_from(&self, token: u64) -> bool {
+        self.fixed.iter().skip(token as usize).any(Option::is_some)
     }
 
     /// How many zeros were computed from.
@@ -447,9 +460,16 @@ impl Observer {
         // Unless a fault has taken one, two copies must stand, whatever else is overruled.
         let was_no_copy = is_overruled && self.destroyed.contains_key(&(label.run, label.key));
         // A node that has a longer block in its place cannot know that this has rotted since.
-        let is_excused =
-            believed.contains(&node) || was_no_copy || release.is_some_and(|release| release.is_overtaken);
-        let is_short = holders.is_empty() || (holders.len() < 2 && !is_excused);
+        let is_overtaken = release.is_some_and(|release| release.is_overtaken);
+        let is_excused = believed.contains(&node) || was_no_copy || is_overtaken;
+        // Nor can it know that both of the nodes which agreed to keep the block have lost their disks since.
+        let emptied = self
+            .history(label)
+            .iter()
+            .map(|&(other, _)| other)
+            .filter(|&other| other != node && disks[other].image.blocks.is_empty());
+        let has_lost_both = is_overtaken && BTreeSet::from_iter(emptied).len() >= 2;
+        let is_short = (holders.is_empty() && !has_lost_both) || (holders.len() < 2 && !is_excused);
         if is_short && record.is_accepted(feed, tokens.clone(), bytes) {
             let what = format!(
                 "n{node} freed tokens {tokens:?} of source {feed}, which are needed and now only on {holders:?}"

@@ -7,8 +7,8 @@ use std::ops::Range;
 
 use retune_graph::{Name, Part, Position, StreamId};
 use retune_protocol::block::Key;
-use retune_protocol::view::View;
-use retune_protocol::{Delivery, Touch};
+use retune_protocol::view::{RunId, View, Waiver};
+use retune_protocol::{Delivery, Heard, Touch, ViewVersion, Void};
 use retune_reference::{Loss, LossyInterpreter};
 
 use super::{Observer, Promise, Record};
@@ -31,6 +31,13 @@ pub struct LossTally {
     pub through_state: u64,
     /// Withheld tokens of which some consumer had had the real value.
     pub withheld_after_delivery: u64,
+    /// The times that `status` said that a successor waits, since its predecessor's end is unproven.
+    pub unproven_in_status: u64,
+    /// Successors that went on from such an end, and the tokens that this opened to other bytes although they had some.
+    pub resumptions: u64,
+    pub reopened: u64,
+    /// Tokens that consumers had taken, and were then told are void.
+    pub void: u64,
 }
 
 impl LossTally {
@@ -44,6 +51,10 @@ impl LossTally {
         self.withheld += other.withheld;
         self.through_state += other.through_state;
         self.withheld_after_delivery += other.withheld_after_delivery;
+        self.unproven_in_status += other.unproven_in_status;
+        self.resumptions += other.resumptions;
+        self.reopened += other.reopened;
+        self.void += other.void;
     }
 }
 
@@ -95,6 +106,15 @@ impl Observer {
                     }));
                 }
             }
+            let is_up =
+                |node| view.roster.find(&format!("n{node}")).is_some_and(|id| view.roster.is_alive(id));
+            let labels =
+                (0..disks.len()).filter(|&it| is_up(it)).flat_map(|it| disks[it].image.blocks.keys());
+            let frames = labels
+                .filter_map(|it| if let Key::Input { frame, .. } = it.key { Some(frame + 1) } else { None });
+            let traced = frames.fold(view.marks.ingested.0.div_ceil(record.graph.frame), u64::max);
+            record.has_untraced_input |= (0..record.feeds.len())
+                .any(|feed| record.feeds[feed].has_bytes_from(record.frame_start(feed, traced)));
             tally.given_up += 1;
             tally.restarts += u64::from(loss.restart.is_some());
             tally.in_switches += u64::from(view.plans.log.len() > 1 || view.plans.proposed.is_some());
@@ -107,7 +127,101 @@ impl Observer {
     }
 }
 
+impl Observer {
+    /// A resumption opens its source's later tokens to other bytes. Those that have some must have been lost by a fault.
+    pub fn resumptions_committed(&mut self, view: &View, has_accepted_loss: bool, tally: &mut LossTally) {
+        let Some(record) = self.runs.iter_mut().find(|record| Some(record.id) == view.run_id()) else {
+            return;
+        };
+        let (known, mut wrong) = (record.resumed_in, None);
+        for it in view.ends.resumptions.iter().filter(|new| new.version > known) {
+            record.resumed_in = it.version;
+            let entry = &view.sources[it.source];
+            let feed = record
+                .workload
+                .feeds
+                .iter()
+                .position(|it| (it.input, &it.range) == (entry.input, &entry.range));
+            record.lower_acknowledged(feed.expect("every source is a feed"), it.from);
+            let reopened =
+                record.feeds[feed.expect("every source is a feed")].reopen(it.from, &entry.adoptions);
+            record.has_untraced_input |= reopened > 0;
+            tally.resumptions += 1;
+            tally.reopened += reopened;
+            wrong = wrong.or((reopened > 0 && !has_accepted_loss && !view.roster.has_write_offs())
+                .then_some((it.source, it.from)));
+        }
+        if let Some((source, from)) = wrong {
+            self.violate(Promise::TwoCopies, format!("source {source} may write again from token {from} on"));
+        }
+    }
+
+    /// Once the loss of a source's end has been accepted, no removal need wait for tokens that have left no trace.
+    pub fn waivers_committed(&mut self, view: &View, disks: &[Disk]) {
+        let Some(record) = self.runs.iter_mut().find(|record| Some(record.id) == view.run_id()) else {
+            return;
+        };
+        let is_waived = |source: &usize| {
+            view.roster.has_write_offs()
+                || view.ends.unproven.get(source).is_some_and(|end| end.waiver == Waiver::Given)
+        };
+        for source in (0..view.sources.len()).filter(is_waived) {
+            let Some(feed) = record.feeds.iter().position(|fed| fed.id == Some(source)) else { continue };
+            let is_up =
+                |node| view.roster.find(&format!("n{node}")).is_some_and(|id| view.roster.is_alive(id));
+            let labels =
+                (0..disks.len()).filter(|&it| is_up(it)).flat_map(|it| disks[it].image.blocks.keys());
+            let ends = labels.filter_map(|label| match label.key {
+                Key::Input { frame, source: its } if (label.run, its) == (record.id, source) => {
+                    Some(record.frame_start(feed, frame) + (label.len / record.token_bytes(feed)) as u64)
+                }
+                _ => None,
+            });
+            let entry = &view.sources[source];
+            let known = entry.acknowledged.max(record.graph.input_before(entry.input, view.marks.ingested));
+            let traced = ends.fold(known, u64::max);
+            record.lower_acknowledged(feed, traced);
+        }
+    }
+
+    /// Such a node may still compute from bytes that are being replaced. Nobody who knows better may take its results.
+    pub fn has_missed_a_resumption(&self, run: RunId, view: ViewVersion) -> bool {
+        self.run(run).resumed_in > view
+    }
+
+    /// A reader at `position` is told of resumptions or losses. That excuses other values only if input has left no trace.
+    pub fn told_of_void(
+        &mut self,
+        run: usize,
+        reading: usize,
+        position: u64,
+        (void, heard): (Option<Void>, Heard),
+    ) {
+        let (record, told) = (&mut self.runs[run], void.map_or(position..position, |void| void.taken));
+        let read = &mut record.readings[reading];
+        read.heard = heard;
+        if record.has_untraced_input {
+            // If it has gone back, what lay beyond is no longer in its hands.
+            let earlier = read.deliveries.iter_mut().filter(|it| it.view < heard.resumption.max(heard.loss));
+            earlier.for_each(|it| it.void_from = it.void_from.min(told.start));
+        } else if !told.is_empty() {
+            self.violate(Promise::ExactOutput, format!("consumer {reading} was told that {told:?} are void"));
+        }
+    }
+}
+
 impl Record {
+    fn lower_acknowledged(&mut self, feed: usize, tokens: u64) {
+        if tokens < self.feeds[feed].acknowledged {
+            self.feeds[feed].acknowledged = tokens;
+            let left = self.finished(&self.graph);
+            let removals = self.removing.iter_mut().map(|it| &mut it.finished);
+            for finished in removals.chain(self.invited.as_mut().map(|it| &mut it.finished)) {
+                finished.iter_mut().zip(&left).for_each(|(old, &left)| *old = left.min(*old));
+            }
+        }
+    }
+
     /// The one value that each output's tokens may have, given the losses that were committed.
     pub(super) fn outputs_with_losses(&self) -> Vec<Vec<u8>> {
         let (graph, inputs) = (&self.graph, self.accepted());
@@ -142,6 +256,8 @@ impl Record {
             None if real.extract(name).bytes != delivery.bytes => {
                 Some("unmarked, but not from the real samples")
             }
+            // Without state, any other reader gets the same or nothing.
+            None if self.has_untraced_input && !self.graph.is_sequential() => None,
             _ => (lossy.extract(name).bytes != delivery.bytes).then_some("a second value"),
         }
     }
@@ -162,7 +278,10 @@ impl Record {
     pub(super) fn count_touch(&self, output: usize, delivery: &Delivery, tally: &mut LossTally) {
         let reads =
             self.workload.readings.iter().zip(&self.readings).filter(|(plan, _)| plan.output == output);
-        let mut real = reads.flat_map(|(_, read)| &read.deliveries).filter(|it| it.touch.is_none());
+        let mut real = reads
+            .flat_map(|(_, read)| &read.deliveries)
+            .map(|it| &it.delivery)
+            .filter(|it| it.touch.is_none());
         match delivery.touch {
             Some(Touch::Withheld) => {
                 tally.withheld += delivery.count;

@@ -15,6 +15,8 @@ const REPEATED_LOSS: f64 = 0.05;
 /// A path that is slow stays so for this long. Each of its connections then carries so many bytes a second.
 const SLOW_SPELL: Duration = ms(3000);
 const SLOW_PATH_RATE: f64 = 2e6;
+/// A path that has stalled carries nothing until the end of a spell of this length.
+const STALL_SPELL: Duration = ms(2000);
 
 pub struct Impairments {
     /// Added to every message between two machines.
@@ -23,6 +25,8 @@ pub struct Impairments {
     pub losses: f64,
     /// The part of the paths that are slow at any time.
     pub slow_paths: f64,
+    /// The part that have stalled.
+    pub stalled_paths: f64,
     /// Bytes a second that one connection can get of a link.
     pub connection_rate: f64,
     seed: u64,
@@ -31,18 +35,40 @@ pub struct Impairments {
 
 impl Impairments {
     pub fn none(seed: u64) -> Impairments {
-        let (latency, losses, slow_paths) = Default::default();
+        let (latency, losses, slow_paths, stalled_paths) = Default::default();
         let chance = Chance::new(seed, 2);
-        Impairments { latency, losses, slow_paths, connection_rate: f64::INFINITY, seed, chance }
+        Impairments {
+            latency,
+            losses,
+            slow_paths,
+            stalled_paths,
+            connection_rate: f64::INFINITY,
+            seed,
+            chance,
+        }
     }
 
     /// How long one connection between these machines takes for so many bytes.
     pub fn transfer_time(&self, now: Time, from: Pid, to: Pid, bytes: usize) -> Duration {
-        let spell = now.div_duration_f64(SLOW_SPELL) as u64;
-        let draw = || BuildHasherDefault::<DefaultHasher>::new().hash_one((self.seed, from, to, spell));
-        let is_slow = self.slow_paths > 0.0 && (draw() as f64) < self.slow_paths * u64::MAX as f64;
+        let is_slow = self.is_among(self.slow_paths, from, to, now.div_duration_f64(SLOW_SPELL) as u64);
         let rate = self.connection_rate.min(if is_slow { SLOW_PATH_RATE } else { f64::INFINITY });
         Duration::from_secs_f64(bytes as f64 / rate)
+    }
+
+    /// The first moment from `now` on at which the path between these machines carries anything.
+    pub fn end_of_stall(&self, now: Time, from: Pid, to: Pid) -> Time {
+        let spell = now.div_duration_f64(STALL_SPELL) as u32;
+        if self.is_among(self.stalled_paths, from, to, spell.into()) {
+            STALL_SPELL * (spell + 1)
+        } else {
+            now
+        }
+    }
+
+    /// Whether a path is one of this `part` of all, which are drawn anew for each spell.
+    fn is_among(&self, part: f64, from: Pid, to: Pid, spell: u64) -> bool {
+        let draw = || BuildHasherDefault::<DefaultHasher>::new().hash_one((self.seed, from, to, spell));
+        part > 0.0 && (draw() as f64) < part * u64::MAX as f64
     }
 
     /// How long the next message is held up by lost packets.

@@ -133,6 +133,12 @@ impl Network {
         }
     }
 
+    /// Nothing that is sent from `end` arrives before `until`.
+    pub fn hold_up(&mut self, end: End, until: Time) {
+        let last = &mut self.sockets[end.peer().0].last_arrival;
+        *last = until.max(*last);
+    }
+
     /// Returns when so many bytes, sent from `end` now, reach its peer.
     pub fn transmit(&mut self, now: Time, end: End, bytes: usize) -> Time {
         let [from, to] = [end, end.peer()].map(|end| self.interfaces[self.sockets[end.0].owner].machine);
@@ -145,7 +151,8 @@ impl Network {
         }
         if from != to {
             let (impairments, free_at) = (&mut self.impairments, &mut self.sockets[end.peer().0].free_at);
-            *free_at = now.max(*free_at) + impairments.transfer_time(now, from, to, bytes);
+            *free_at = impairments.end_of_stall(now, from, to).max(*free_at)
+                + impairments.transfer_time(now, from, to, bytes);
             arrival = arrival.max(*free_at) + impairments.latency + impairments.draw_retransmissions();
         }
         let last = &mut self.sockets[end.peer().0].last_arrival;

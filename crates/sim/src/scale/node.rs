@@ -16,6 +16,10 @@ const ARITHMETIC: f64 = 2.2e-9;
 const TASK_OVERHEAD: f64 = 30e-6;
 /// Real workers leave a shadow for any other task. Here it runs for this long at a time.
 const SHADOW_SLICE: Duration = Duration::from_millis(4);
+/// Real workers leave any task for a more urgent one, between two tiles. Here they do only if tasks are cut into so many.
+const TILES: u32 = 16;
+/// A plan with shorter tiles than this takes so many times as long.
+const TINY_TILE: (u64, u32) = (64, 10);
 const PROBE: Duration = Duration::from_millis(20);
 
 /// Memory that is never written is all one page, so it costs nothing to keep and little to sum.
@@ -27,9 +31,10 @@ pub fn zeros(bytes: usize) -> Bytes {
 /// All cores of a node, which work together on its most urgent task.
 pub struct Workers {
     cores: u32,
+    pub has_tiles: bool,
     /// Each with whether it has been abandoned.
     waiting: Vec<(Assignment, bool)>,
-    /// The processor time that the shadows among them still need and need in all, by ticket, once they have begun.
+    /// The processor time that they still need and need in all, by ticket, once they have begun.
     left: BTreeMap<u64, (Duration, Duration)>,
     wants_probe: bool,
     running: Option<Running>,
@@ -47,6 +52,7 @@ impl Workers {
     pub fn new(cores: usize) -> Workers {
         Workers {
             cores: cores as u32,
+            has_tiles: false,
             waiting: Vec::new(),
             left: BTreeMap::new(),
             wants_probe: false,
@@ -73,8 +79,8 @@ impl Workers {
     }
 
     pub fn abandon(&mut self, ticket: u64) {
-        let running =
-            self.running.as_mut().and_then(|it| it.task.as_mut()).filter(|it| it.0.priority.is_shadow());
+        let running = self.running.as_mut().and_then(|it| it.task.as_mut());
+        let running = running.filter(|it| self.has_tiles || it.0.priority.is_shadow());
         self.waiting
             .iter_mut()
             .chain(running)
@@ -93,9 +99,14 @@ impl Workers {
                 let whole = Duration::from_secs_f64(
                     TASK_OVERHEAD + positions(work) * bytes_per_position * ARITHMETIC,
                 );
+                let is_tiny = work.plan.plan.pieces[work.task.id.piece].tile < TINY_TILE.0;
+                let whole = if is_tiny && self.has_tiles { whole * TINY_TILE.1 } else { whole };
                 let (left, _) = self.left.entry(work.ticket).or_insert((whole, whole));
-                let slice =
-                    if work.priority.is_shadow() { (SHADOW_SLICE * self.cores).min(*left) } else { *left };
+                let slice = match (work.priority.is_shadow(), self.has_tiles) {
+                    (true, _) => (SHADOW_SLICE * self.cores).min(*left),
+                    (false, true) => (whole / TILES).min(*left),
+                    (false, false) => *left,
+                };
                 *left -= slice;
                 slice
             }

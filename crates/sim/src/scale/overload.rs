@@ -32,6 +32,8 @@ pub enum Overload {
     Losses(f64),
     /// This part of the paths between machines carry very little, for a few seconds at a time.
     SlowPaths(f64),
+    /// This part of them carry nothing, for two seconds at a time.
+    StalledPaths(f64),
     /// The nodes' links have speeds from this up to the full one.
     UnevenLinks(f64),
     /// Every fourth node's link receives at this speed, and those machines have sources like any other.
@@ -70,6 +72,7 @@ impl FromStr for Overload {
             "latency" => Overload::Latency(time),
             "losses" => Overload::Losses(number),
             "slow-paths" => Overload::SlowPaths(number),
+            "stalled-paths" => Overload::StalledPaths(number),
             "uneven-links" => Overload::UnevenLinks(number),
             "weak-links" => Overload::WeakLinks(number),
             "connections" => Overload::Connections(number),
@@ -81,8 +84,8 @@ impl FromStr for Overload {
             _ => {
                 return Err(
                     "the kinds are leader, nodes, stragglers, weak-host, pauses, outage, sources, store, \
-                     source-outage, input, latency, losses, slow-paths, uneven-links, weak-links, \
-                     connections, reconnections, elections and cold"
+                     source-outage, input, latency, losses, slow-paths, stalled-paths, uneven-links, \
+                     weak-links, connections, reconnections, elections and cold"
                         .into(),
                 );
             }
@@ -117,6 +120,7 @@ impl Cluster {
             Overload::Latency(latency) => self.network.impairments.latency = latency,
             Overload::Losses(part) => self.network.impairments.losses = part,
             Overload::SlowPaths(part) => self.network.impairments.slow_paths = part,
+            Overload::StalledPaths(part) => self.network.impairments.stalled_paths = part,
             Overload::Connections(rate) => self.network.impairments.connection_rate = rate,
             Overload::UnevenLinks(slowest) => {
                 // The last nodes are the slowest, since they are the ones without sources.
@@ -149,6 +153,7 @@ impl Cluster {
             Overload::Latency(Duration::ZERO),
             Overload::Losses(0.0),
             Overload::SlowPaths(0.0),
+            Overload::StalledPaths(0.0),
             Overload::UnevenLinks(1.0),
             Overload::Connections(f64::INFINITY),
         ]

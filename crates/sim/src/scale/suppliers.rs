@@ -1,11 +1,12 @@
 //! Suppliers in the model: one on each node's machine, which sends whichever slices the leader gives it.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use retune_graph::Rectangle;
 use retune_protocol::request::{Reply, Request};
 use retune_protocol::supply::{Order, REPORT_INTERVAL, SupplierReport};
-use retune_protocol::{Draft, Failure, Operator, Packing, Secret, Source, Time};
+use retune_protocol::{Draft, Failure, Link, Operator, Packing, Right, Secret, Source, Time};
 
 use super::network::Pid;
 use super::node::zeros;
@@ -34,15 +35,15 @@ struct Duty {
 
 impl Cluster {
     /// Like [`Cluster::start`], with a supplier on each node's machine in place of the setup's sources. The first ones
-    /// begin with slices of these `widths`.
-    pub fn start_supplied(setup: Setup, widths: &[usize]) -> Cluster {
+    /// begin with slices of these `widths`. All have this `right`.
+    pub fn start_supplied(setup: Setup, widths: &[usize], right: Right) -> Cluster {
         let mut cluster = Cluster::start(Setup { sources: 0, frames_per_second: 0.0, ..setup.clone() });
         let mut end = 0;
         let mut slices = widths.iter().map(|width| {
             end += width;
             end - width..end
         });
-        cluster.setup.frames_per_second = setup.frames_per_second;
+        (cluster.setup.frames_per_second, cluster.source_right) = (setup.frames_per_second, right);
         for host in 0..setup.nodes {
             let processor = cluster.add_processor(1);
             let operator = Machine::Operator(Box::new(Operator::new(build, cluster.seed())));
@@ -79,6 +80,26 @@ impl Cluster {
         }
     }
 
+    /// Stops a supplier's process for a while. Its connections stay open.
+    pub fn pause_supplier(&mut self, host: usize, duration: Duration) {
+        self.processes_of_supplier(host).into_iter().for_each(|pid| self.pause(pid, duration));
+    }
+
+    /// Holds up all that a supplier sends to the leader for a while, as lost packets do. The nodes still hear it.
+    pub fn mute_supplier(&mut self, host: usize, duration: Duration) {
+        for pid in self.processes_of_supplier(host) {
+            let end = self.network.end(pid, Link::Controller).expect("it has dialled the leader");
+            self.network.hold_up(end, self.now() + duration);
+        }
+    }
+
+    fn processes_of_supplier(&self, host: usize) -> Vec<Pid> {
+        let suppliers = self.suppliers.iter().filter(|it| it.host == host);
+        suppliers
+            .flat_map(|it| it.duties.iter().map(|it| it.source).chain([it.operator, it.standby]))
+            .collect()
+    }
+
     pub fn kill_supplier(&mut self, host: usize) {
         for Supplier { operator, standby, duties, .. } in
             Vec::from_iter(self.suppliers.extract_if(.., |it| it.host == host))
@@ -99,7 +120,7 @@ impl Cluster {
         let rate = self.setup.frames_per_second * self.graph.frame as f64 * self.bytes_per_position;
         let room = (SOURCE_BUFFER_SECONDS * 2.0 * rate) as usize / self.setup.nodes;
         let source = Source::new(RUN, input, None, room, build, seed, Secret(u128::from(seed).to_le_bytes()));
-        let source = source.with_host(&format!("host{host}")).standing_by();
+        let source = source.with_host(&format!("host{host}")).with_right(self.source_right).standing_by();
         self.spawn_beside(host, processor, Machine::Source(Box::new(source)))
     }
 

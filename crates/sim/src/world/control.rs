@@ -131,6 +131,7 @@ impl World {
     }
 
     pub(super) fn apply_commit(&mut self, commit: Commit) {
+        let has_accepted_loss = self.has_accepted_loss();
         let (records, delay) = (&mut self.control.records, self.chance.heavy(ms(1), self.weather.worst));
         if records.version != commit.expect {
             return self.agenda.after(delay, Event::Post(commit.pid, Input::Deposed(commit.term)));
@@ -148,7 +149,9 @@ impl World {
             self.observer.run_changed(records.view.run_id(), new.run_id());
         }
         let view = &mut records.view;
-        self.tally.expulsions += u64::from(new.marks.last_expulsion == commit.version);
+        let is_quiet =
+            new.ends.resumptions.last().is_some_and(|it| it.version == commit.version && !it.follows_a_loss);
+        self.tally.expulsions += u64::from(new.marks.last_expulsion == commit.version && !is_quiet);
         let juries = view.sources.iter().zip(new.sources.iter()).filter(|(old, _)| old.jury.is_some());
         self.tally.juries_renewed +=
             juries.filter(|(old, new)| old.adoptions.latest() != new.adoptions.latest()).count() as u64;
@@ -156,11 +159,13 @@ impl World {
         macro_rules! take {
             ($($section:ident)*) => { $(if new.$section.changed > ViewVersion(0) { view.$section = new.$section; })* };
         }
-        take!(cluster_version roster spread run amendments plans placements tables sources losses marks);
+        take!(cluster_version roster spread run amendments plans placements tables sources losses ends marks);
 
         if is_checked {
             self.observer.fills_committed(view);
             self.observer.losses_committed(view, &self.disks, &mut self.tally.losses);
+            self.observer.waivers_committed(view, &self.disks);
+            self.observer.resumptions_committed(view, has_accepted_loss, &mut self.tally.losses);
             self.observer.ends_committed(view);
             self.observer.amendments_committed(view, &mut self.tally);
             self.observer.marks_committed(view);

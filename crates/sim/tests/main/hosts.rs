@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use retune_sim::scenario::When;
-use retune_sim::{Fault, Return, Scenario, Target};
+use retune_sim::{Fault, Promise, Return, Scenario, Target, open_bug};
 use retune_stages::random::LONG_MEMORY_SEEDS;
 
-use crate::holds;
+use crate::{breaks_only, holds};
 
 const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
@@ -59,11 +59,23 @@ fn the_stream_goes_on_when_losses_leave_the_second_host_too_small() {
         scenario.neighbours = 6;
         scenario.programs[0].lengthen(300, ms(40));
         scenario.shrink_disks();
-        // On the very smallest, a first plan with long units can crowd a source out before any fault.
+        // On the very smallest, a source can be refused before any fault: F302, below.
         scenario.disk_bytes += scenario.disk_bytes / 4;
         scenario
     });
     assert!(tally.commits_with_small_hosts > 0, "no host was ever too small");
+}
+
+#[test]
+fn the_smallest_disks_that_suit_a_program_and_its_sources_do_so_under_its_first_plan() {
+    // This program's first plan has long units.
+    let sweep = breaks_only(Promise::Progress, LONG_MEMORY_SEEDS + 1..LONG_MEMORY_SEEDS + 2, |seed| {
+        let mut scenario = Scenario { neighbours: 6, ..on_unequal_hosts(seed, 9, &[]) };
+        scenario.shrink_disks();
+        scenario
+    });
+    assert!(sweep.failures.iter().all(|(_, it)| it.what.contains("with so many sources")));
+    open_bug("F302", || assert!(sweep.failures.is_empty()));
 }
 
 #[test]

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use retune_graph::Position;
-use retune_sim::{Promise, Scenario, Sweep, open_bug};
+use retune_sim::Scenario;
 use retune_stages::random::{Case, LONG_SEEDS, VERY_LONG_SEEDS};
 
-use crate::{breaks_only, holds};
+use crate::holds;
 
 #[test]
 fn long_firings_keep_every_promise() {
@@ -16,10 +16,20 @@ fn long_firings_keep_every_promise() {
         seeds.clone().filter(has).count()
     };
     assert!([":partial", ":total", ":held"].map(count).iter().all(|&programs| programs > 30));
-    let Sweep { tally, failures } = breaks_only(Promise::Progress, seeds, |seed| Scenario::draw(seed, None));
-    assert!(failures.iter().all(|&(seed, _)| seed == LONG_SEEDS + 146), "a promise was broken");
-    open_bug("C151", || assert!(failures.is_empty()));
+    let tally = holds(seeds, |seed| Scenario::draw(seed, None));
     assert!(tally.seeds_with_a_fault_in_a_switch > tally.seeds / 3 && tally.table_updates > 0);
+}
+
+/// An output comes every 456 positions, and the reader leaves up to two unconfirmed. The disks do not hold three.
+#[test]
+fn a_reader_that_confirms_rare_outputs_late_holds_input_only_until_it_does() {
+    let tally = holds(0..16, |seed| {
+        let mut scenario = Scenario::draw(LONG_SEEDS + 146, None);
+        scenario.programs[0].switches.clear();
+        scenario.programs[0].readings[0].is_uneven = true;
+        Scenario { seed, faults: Vec::new(), disk_bytes: 20_000, ..scenario }
+    });
+    assert!(tally.overdue_confirmations > 0, "no reader held the input up");
 }
 
 #[test]

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use retune_sim::scenario::{Step, When};
-use retune_sim::{Absence, Fault, Promise, Return, Scenario, Target, open_bug};
+use retune_sim::scenario::{Change, Step, When};
+use retune_sim::{Absence, Fault, Return, Scenario, Target};
 
-use crate::{breaks_only, holds};
+use crate::holds;
 
 const GONE: Absence = Absence::Crashed(Return::Never);
 const REPLACED: Absence = Absence::Crashed(Return::Empty);
@@ -17,7 +17,15 @@ fn ms(millis: u64) -> Duration {
 }
 
 fn lose(count: usize, absence: Absence) -> Fault {
-    Fault::LoseHolders { count, absence, duration: ms(if absence == REPLACED { 700 } else { 9000 }) }
+    Fault::LoseHolders {
+        count,
+        absence,
+        duration: ms(if matches!(absence, Absence::Crashed(Return::Empty | Return::Stale)) {
+            700
+        } else {
+            9000
+        }),
+    }
 }
 
 /// Six nodes take input for 8 s. Odd seeds have state. In half of the seeds the operator gives the input up.
@@ -43,9 +51,11 @@ fn script(seed: u64, faults: &[(u64, Fault)]) -> Scenario {
     }
 }
 
-/// `LOST_SEEDS=1000` runs more.
+/// `LOST_SEEDS=1000..2000` runs others.
 fn seeds(count: u64) -> std::ops::Range<u64> {
-    0..std::env::var("LOST_SEEDS").map_or(count, |count| count.parse().expect("it is a number"))
+    let Ok(seeds) = std::env::var("LOST_SEEDS") else { return 0..count };
+    let (first, end) = seeds.split_once("..").expect("it is a range");
+    first.parse().expect("it is a number")..end.parse().expect("it is a number")
 }
 
 const ONE_READER_TRAILS: (u64, Fault) = (1000, Fault::StopReading(0, Duration::from_secs(5)));
@@ -166,7 +176,170 @@ fn input_that_is_kept_only_for_dumps_stops_no_source() {
     assert!(tally.losses.only_kept_in_status > 0);
 }
 
-/// Two nodes are lost among drawn faults.
+const OTHER_BYTES: Fault = Fault::RestartSource { feed: 0, contradicts: true, zombie: None };
+
+/// A source and the two holders of its last blocks go, while no controller runs.
+fn unheard(seed: u64, absence: Absence, more: &[(u64, Fault)]) -> Scenario {
+    let faults = [(2000, Fault::ControllersDown(ms(3000))), (3000, lose(2, absence)), (3000, OTHER_BYTES)];
+    script(seed, &[&[ONE_READER_TRAILS], &faults[..], more].concat())
+}
+
+/// `cargo xtask plant` runs this one.
+#[test]
+fn a_successor_does_not_write_over_tokens_that_were_acknowledged_while_no_controller_ran() {
+    let losses = holds(seeds(24), |seed| unheard(seed, [REPLACED, GONE][seed as usize / 8 % 2], &[])).losses;
+    assert!(losses.unproven_in_status > 0 && losses.withheld_after_delivery > 0);
+    assert_eq!(losses.void, 0, "the readers were there to say how far they had got");
+}
+
+/// `cargo xtask plant` runs this one.
+#[test]
+fn the_gaps_are_given_up_and_a_reader_that_nobody_could_ask_is_told_of_the_rest() {
+    let losses = holds(seeds(24), |seed| {
+        let (target, duration) = (Target::Consumer(1), ms(12_000));
+        let away = match seed / 8 % 2 {
+            0 => Fault::Crash { target, has_power: true, disk: Return::Intact, duration },
+            _ => Fault::Pause(target, duration),
+        };
+        let mut scenario =
+            unheard(seed, REPLACED, &[(3001, away), (3001, Fault::Pause(Target::Consumer(0), duration))]);
+        scenario.programs[0].readings.truncate(2);
+        scenario
+    })
+    .losses;
+    assert!(losses.unreported_blocks > 0, "no gap among the last blocks was given up");
+}
+
+/// `cargo xtask plant` runs this one. All that the leader knows of has been confirmed.
+#[test]
+fn a_successor_waits_its_time_although_nothing_is_known_to_be_missing() {
+    let scenario = |index: u64| {
+        let away = |reading| (3001, Fault::Pause(Target::Consumer(reading), ms(12_000)));
+        let faults = [
+            (900, Fault::ControllersDown(ms(3000))),
+            (3000, lose(4, REPLACED)),
+            (3000, OTHER_BYTES),
+            away(0),
+            away(1),
+        ];
+        // Even seeds have no state.
+        let mut scenario = script(2 * index, &faults);
+        scenario.programs[0].give_up_after = Some(ms(6000));
+        scenario.programs[0].lengthen(8, ms(1000));
+        scenario.programs[0].readings.truncate(2);
+        scenario
+    };
+    let mut tallies = Vec::from_iter(seeds(16).map(|index| holds(index..index + 1, scenario)));
+    // No node is taken if no block has been stored yet.
+    tallies.retain(|it| it.disks_destroyed > 0);
+    assert!(tallies.iter().all(|it| it.longest_takeover > ms(6000) && it.losses.unproven_in_status > 0));
+    assert!(tallies.iter().any(|it| it.losses.given_up == 0 && it.losses.void > 0));
+}
+
+/// `cargo xtask plant` runs this one.
+#[test]
+fn a_last_frame_that_was_sent_in_part_is_not_filled_up_when_it_is_given_up() {
+    let tally = holds(seeds(24), |index| {
+        // The source dies in its last frame, of which it may have flushed a part. The stream ends amid that frame.
+        let away = Fault::Crash {
+            target: Target::Source(0),
+            has_power: true,
+            disk: Return::Intact,
+            duration: ms(9000),
+        };
+        let mut scenario = script(4 * index, &[ONE_READER_TRAILS, (3450, lose(4, REPLACED)), (3450, away)]);
+        let workload = &mut scenario.programs[0];
+        workload.lengthen(4, ms(1000));
+        for feed in &mut workload.feeds {
+            (feed.tokens, feed.is_uneven) = (feed.tokens - feed.tokens / 8, true);
+        }
+        scenario
+    });
+    assert!(tally.losses.given_up > 0);
+}
+
+/// `cargo xtask plant` runs this one.
+#[test]
+fn frames_that_are_given_up_do_not_lengthen_the_stream() {
+    let tally = holds(seeds(80), |index| {
+        let seed = index + 64;
+        let restart = Fault::RestartSource { feed: 0, contradicts: false, zombie: None };
+        let (at, unheard) = (500 + 50 * (seed / 8 % 20), Fault::Unheard(Target::Source(0), ms(1000)));
+        let mut scenario = script(seed, &[(at - 400, unheard), (at, lose(3, GONE)), (at, restart)]);
+        scenario.programs[0].lengthen(12, ms(80));
+        scenario
+    });
+    assert!(tally.losses.unreported_blocks > 0);
+}
+
+/// `cargo xtask plant` runs this one. Such tokens depend on the lost input, although all that they read is still there.
+#[test]
+fn tokens_from_state_that_only_lost_nodes_made_are_withheld_or_void() {
+    let run = |pause| {
+        holds(seeds(12), |index| {
+            let away = |reading| (3001, Fault::Pause(Target::Consumer(reading), ms(pause)));
+            let source = Fault::Crash {
+                target: Target::Source(0),
+                has_power: true,
+                disk: Return::Intact,
+                duration: ms(26_000),
+            };
+            let cut = Fault::LoseHolders { count: 3, absence: Absence::Paused, duration: ms(24_000) };
+            let faults =
+                [(2000, Fault::ControllersDown(ms(1500))), (3000, cut), (3000, source), away(0), away(1)];
+            // These seeds have state, and give up by themselves. A second source would show how far the first had got.
+            let mut drawn = (100 * index..).map(|it| script(4 * it + 1, &faults));
+            let mut scenario = drawn.find(|it| it.programs[0].feeds.len() == 1).expect("seeds never run out");
+            scenario.programs[0].readings.truncate(2);
+            scenario
+        })
+        .losses
+    };
+    let (heard, unheard) = (run(1), run(28_000));
+    assert!(heard.given_up > 0 && heard.void == 0, "{heard:?}");
+    assert!(unheard.void > 0, "{unheard:?}");
+}
+
+/// Two disks that come back old look like a power cut, so no successor waits for a person.
+#[test]
+fn no_reader_keeps_a_replaced_value_unawares_when_two_disks_come_back_old() {
+    let losses = holds(seeds(24), |seed| {
+        let away = Fault::Pause(Target::Consumer(1), ms(12_000));
+        let more = [(1500, Fault::Backup), (3001, away)];
+        let mut scenario = unheard(seed, Absence::Crashed(Return::Stale), &more[..1 + seed as usize / 8 % 2]);
+        scenario.programs[0].readings.truncate(2);
+        scenario
+    })
+    .losses;
+    assert!(losses.resumptions > 0 && losses.unproven_in_status == 0);
+}
+
+#[test]
+fn no_successor_waits_after_one_lost_disk_or_a_power_cut() {
+    let losses = holds(seeds(8), |seed| {
+        let fault = [lose(1, REPLACED), Fault::PowerCut(ms(300))][seed as usize / 4 % 2];
+        script(seed, &[(2000, Fault::ControllersDown(ms(3000))), (3000, fault), (3000, OTHER_BYTES)])
+    })
+    .losses;
+    assert_eq!((losses.missing_in_status, losses.given_up, losses.void), (0, 0, 0));
+    assert!(losses.resumptions > 0);
+}
+
+#[test]
+fn the_reference_follows_a_run_whose_state_begins_again_after_a_guest_was_removed() {
+    let tally = holds(seeds(8), |seed| {
+        let faults =
+            [(11_000, Fault::StopReading(0, ms(6000))), (12_000, Fault::LoseSavers(REPLACED, ms(700)))];
+        let mut scenario = script(2 * seed + 1, &faults);
+        scenario.programs[0].lengthen(160, ms(100));
+        scenario.programs[0].changes = vec![(ms(200), Change::Add), (ms(6000), Change::RemoveGuests)];
+        scenario
+    });
+    assert!(tally.losses.restarts > 0 && tally.guest_outputs > 0);
+}
+
+/// Two or three nodes are lost among drawn faults. In half of the seeds a source goes with them, whose last
+/// acknowledgements the leader may not have heard.
 fn drawn(seed: u64) -> Scenario {
     let mut scenario = Scenario::draw(seed, Some(6 + seed as usize % 3));
     if seed.is_multiple_of(3) {
@@ -181,42 +354,18 @@ fn drawn(seed: u64) -> Scenario {
     workload.give_up_after = (seed / 2).is_multiple_of(2).then(|| ms(2000));
     let at = workload.duration() * (20 + (seed * 37 % 70) as u32) / 100;
     let absences = [GONE, REPLACED, RETURNING[0], RETURNING[1], RETURNING[2], Absence::CutOffWithConsumers];
-    scenario.faults.push((When::After(at), lose(2, absences[seed as usize / 4 % 6])));
+    let count = 2 + usize::from(seed.is_multiple_of(5));
+    scenario.faults.push((When::After(at), lose(count, absences[seed as usize / 4 % 6])));
+    let deafness = [Fault::Unheard(Target::Source(0), ms(1500)), Fault::ControllersDown(ms(1500))];
+    if let Some(&deafness) = deafness.get(seed as usize / 24 % 4) {
+        scenario
+            .faults
+            .extend([(When::After(at.saturating_sub(ms(600))), deafness), (When::After(at), OTHER_BYTES)]);
+    }
     scenario
 }
 
-/// A successor adopts two frames and ends. They are read, and four disks are lost before the next one begins.
 #[test]
-fn frames_that_only_an_adoption_tells_of_are_given_up_and_get_no_other_bytes() {
-    assert!(holds(100..101, drawn).losses.given_up > 0);
-}
-
-#[test]
-fn a_successor_does_not_write_over_tokens_that_were_acknowledged_while_no_controller_ran() {
-    let sweep = breaks_only(Promise::TwoCopies, 0..8, |seed| {
-        let other_bytes = Fault::RestartSource { feed: 0, contradicts: true, zombie: None };
-        script(
-            seed,
-            &[(2000, Fault::ControllersDown(ms(3000))), (3000, lose(2, REPLACED)), (3000, other_bytes)],
-        )
-    });
-    open_bug("A261", || assert!(sweep.failures.is_empty()));
-}
-
-#[test]
-fn frames_that_are_given_up_do_not_lengthen_the_stream() {
-    let sweep = breaks_only(Promise::ExactOutput, 112..128, |seed| {
-        let restart = Fault::RestartSource { feed: 0, contradicts: false, zombie: None };
-        let (at, unheard) = (500 + 50 * (seed / 8), Fault::Unheard(Target::Source(0), ms(1000)));
-        let mut scenario = script(seed, &[(at - 400, unheard), (at, lose(3, GONE)), (at, restart)]);
-        scenario.programs[0].lengthen(12, ms(80));
-        scenario
-    });
-    open_bug("A262", || assert!(sweep.failures.is_empty()));
-}
-
-#[test]
-fn the_reference_follows_an_amended_run_through_a_loss() {
-    let sweep = breaks_only(Promise::Conduct, 0..3, |case| drawn([219, 264, 465][case as usize]));
-    open_bug("C263", || assert!(sweep.failures.is_empty()));
+fn a_run_outlives_two_or_three_lost_nodes_among_drawn_faults() {
+    assert!(holds(seeds(32), drawn).losses.given_up > 0);
 }

@@ -229,7 +229,7 @@ fn a_plan_that_the_links_cannot_carry_is_undone_with_no_stall() {
         let (is_kept, gap) = modelled(layout, 280e6);
         assert!(!is_kept, "{layout} was kept");
         // Without a guard, these plans leave gaps of a second.
-        assert!(gap < ms(1000), "{layout} stalled output for {gap:?}");
+        assert!(gap <= ms(500), "{layout} stalled output for {gap:?}");
         gap
     });
     retune_sim::open_bug("E29", || assert!(gaps.iter().all(|&gap| gap <= ms(300)), "{gaps:?}"));

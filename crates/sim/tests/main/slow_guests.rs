@@ -88,8 +88,8 @@ fn a_node_survives_the_removal_of_a_guest_whose_long_task_is_running() {
     let tally = holds(12..20, |index| {
         let mut scenario = Scenario { is_calm: false, ..joined(index, 0, ms(8000)) };
         let additions = [4000, 4200].map(|at| (ms(at), Change::Add));
-        let removals =
-            (0..16).map(|turn: u64| (ms(9000 + 200 * turn), Change::Remove { discard_unread: true }));
+        // With no output left, input would be kept for a guest, and these disks cannot hold it all.
+        let removals = (0..16).map(|turn: u64| (ms(9000 + 200 * turn), Change::RemoveSparingHost));
         scenario.programs[0].lengthen(200, ms(100));
         scenario.programs[0].changes = additions.into_iter().chain(removals).collect();
         scenario

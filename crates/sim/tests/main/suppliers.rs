@@ -2,15 +2,19 @@
 
 use std::time::Duration;
 
-use retune_sim::scale::{Cluster, Figures, Overload, Setup};
+use retune_protocol::Right;
+use retune_sim::scale::{Cluster, Figures, Overload, Purpose, Setup};
 
 const SECOND: Duration = Duration::from_secs(1);
 const WIDTHS: [usize; 10] = [7, 7, 7, 7, 7, 7, 7, 7, 4, 4];
 
 /// Twelve machines, whose links a wide slice fills to about a quarter.
 fn setup() -> Setup {
+    with_defines([("antennas", "64"), ("channels", "64"), ("beams", "8"), ("integrate", "256")])
+}
+
+fn with_defines(defines: [(&str, &str); 4]) -> Setup {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../programs/kestrel.toml");
-    let defines = [("antennas", "64"), ("channels", "64"), ("beams", "8"), ("integrate", "256")];
     let loaded = retune_stages::load(path, defines.map(|(name, value)| (name.into(), value.into())));
     Setup {
         program: loaded.unwrap_or_else(|error| panic!("{}", error.render())).program,
@@ -28,7 +32,7 @@ fn setup() -> Setup {
 }
 
 fn start() -> Cluster {
-    let mut cluster = Cluster::start_supplied(setup(), &WIDTHS);
+    let mut cluster = Cluster::start_supplied(setup(), &WIDTHS, Right::Feed);
     cluster.run(3 * SECOND);
     cluster
 }
@@ -88,4 +92,40 @@ fn nothing_moves_under_pauses_of_nodes_or_too_much_input() {
     cluster.impose(Overload::Input(8.0));
     assert!(cluster.run(10 * SECOND).last_delay > 3 * SECOND, "there was no overload");
     assert_eq!(placement(&mut cluster, []).0, 0);
+}
+
+/// Two suppliers of four send the telescope's 268 frames a second, though of few bytes, and a round trip takes 40 ms.
+fn at_the_telescopes_pace() -> Cluster {
+    let small = with_defines([("antennas", "8"), ("channels", "64"), ("beams", "2"), ("integrate", "64")]);
+    let setup = Setup { frames_per_second: 268.0, nodes: 4, consumers: 1, link_rate: 1e9, ..small };
+    let mut cluster = Cluster::start_supplied(setup, &[4, 4], Right::Feed);
+    cluster.impose(Overload::Latency(SECOND / 50));
+    cluster.run(3 * SECOND);
+    cluster
+}
+
+#[test]
+fn a_takeover_costs_no_more_behind_a_backlog() {
+    let [shallow, deep] = [1, 16].map(|backlog| {
+        let mut cluster = at_the_telescopes_pace();
+        cluster.run_unread(backlog * SECOND);
+        cluster.pause_supplier(1, SECOND * 3 / 2);
+        let figures = cluster.run_unread(4 * SECOND);
+        assert_eq!(placement(&mut cluster, [1]), (1, [0]));
+        (figures.worst_acknowledgement, figures.node.of(&[Purpose::Repair]).bytes)
+    });
+    println!("{shallow:?} and {deep:?}");
+    assert!(deep.0 < 2 * SECOND && deep.0 < shallow.0 + SECOND / 8, "{deep:?} against {shallow:?}");
+    assert!(deep.1 < 1.5 * shallow.1, "{deep:?} against {shallow:?}");
+}
+
+#[test]
+fn a_supplier_that_only_the_nodes_hear_keeps_its_slice_until_it_stops() {
+    let mut cluster = start();
+    cluster.mute_supplier(1, 20 * SECOND);
+    assert_within(cluster.run(6 * SECOND), 1.5);
+    assert_eq!(placement(&mut cluster, []).0, 0);
+    cluster.kill_supplier(1);
+    assert_within(cluster.run(4 * SECOND), 2.5);
+    assert_eq!(placement(&mut cluster, []).0, 1);
 }

@@ -103,13 +103,19 @@ struct Share {
 impl Share {
     fn of(shape: &Shape, lane: &Lane<'_>) -> Share {
         let token_bytes = shape.bytes();
-        let (mut stretches, mut step): (SmallVec<_>, _) = (smallvec![0..token_bytes], token_bytes);
+        let (mut stretches, mut step): (SmallVec<[Range<usize>; 8]>, _) =
+            (smallvec![0..token_bytes], token_bytes);
         for axis in &shape.axes {
             let whole = step;
             step /= axis.len;
             if let Some(&(_, place)) = lane.iter().find(|(name, _)| *name == axis.name) {
-                let starts = stretches.into_iter().flat_map(|stretch: Range<usize>| stretch.step_by(whole));
-                stretches = starts.map(|start| start + place * step..start + (place + 1) * step).collect();
+                let wider = stretches.len();
+                for index in 0..wider {
+                    for start in Range::clone(&stretches[index]).step_by(whole) {
+                        stretches.push(start + place * step..start + (place + 1) * step);
+                    }
+                }
+                stretches.drain(..wider);
             }
         }
         Share { token_bytes, stretches }

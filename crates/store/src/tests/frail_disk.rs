@@ -12,7 +12,7 @@ use crate::disk::Disk;
 use crate::space::Extent;
 
 #[derive(Default)]
-pub struct FrailDisk(Mutex<State>);
+pub struct FrailDisk(Mutex<State>, Mutex<()>);
 
 #[derive(Default)]
 pub struct State {
@@ -48,6 +48,11 @@ pub struct BadReads {
 impl FrailDisk {
     pub fn state(&self) -> MutexGuard<'_, State> {
         self.0.lock().unwrap()
+    }
+
+    /// No sync begins while it is held.
+    pub fn gate(&self) -> MutexGuard<'_, ()> {
+        self.1.lock().unwrap()
     }
 }
 
@@ -141,6 +146,7 @@ impl Disk for FrailDisk {
     }
 
     fn sync(&self) -> io::Result<()> {
+        drop(self.gate());
         let state = &mut *self.state();
         state.call()?;
         state.syncs += 1;

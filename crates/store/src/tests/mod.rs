@@ -1,3 +1,4 @@
+mod drives;
 mod faults;
 mod files;
 mod frail_disk;

@@ -3,7 +3,9 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 
+use super::frail_disk::FrailDisk;
 use super::record;
 use crate::{Store, Witness};
 
@@ -37,6 +39,31 @@ fn each_process_is_proven_to_the_next_however_much_it_wrote() {
         (0..groups).for_each(|label| store.write(&[record(label, 100, label)]).unwrap());
         store.free(&record(0, 100, 0).label);
     }
+}
+
+#[test]
+fn a_process_that_is_killed_at_any_write_or_sync_is_proven_to_the_next() {
+    let mut in_a_new_journal = 0;
+    // Forty groups fill several journals.
+    for calls in 0..200 {
+        let (machine, disk) = (Machine::new(), Arc::new(FrailDisk::default()));
+        let start = |writer| {
+            let mut store = Store::on(disk.clone(), 1 << 26).unwrap().0;
+            let witness = Witness::open(&machine.path("memory"), machine.0.path(), "n0", writer).unwrap();
+            (store.attach_witness(witness), store)
+        };
+        let mut store = start(1).1;
+        store.write(&[record(0, 100, 0)]).unwrap();
+        disk.state().calls_left = Some(calls);
+        let _ = (1..40).try_for_each(|label| store.write(&[record(label, 100, label)]));
+        let synced = store.generation();
+        drop(store);
+        disk.state().calls_left = None;
+        let (proven, store) = start(2);
+        assert_eq!(proven, Some(1), "after {calls} calls");
+        in_a_new_journal += u32::from(store.generation() > synced);
+    }
+    assert!(in_a_new_journal > 0, "no process was killed between the write of a journal and its sync");
 }
 
 #[test]

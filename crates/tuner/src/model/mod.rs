@@ -6,6 +6,7 @@ mod efficiency;
 mod level;
 mod node;
 mod profile;
+mod stamina;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -90,6 +91,7 @@ impl Model {
     pub fn learn(&mut self, at: &Situation, is_settled: bool, is_behind: bool) {
         let known = self.costs.apply(at.machines.clone());
         self.set_handicaps(at, &known);
+        let stamina = self.best_stamina(at);
         let nodes = || at.machines.nodes.iter().filter_map(|node| self.nodes.get(&node.id));
         let queueing =
             nodes().filter(|node| node.latest().queue > 0).count() as f64 / known.nodes.len() as f64;
@@ -109,8 +111,8 @@ impl Model {
         let cores = median(at.machines.nodes.iter().map(|node| node.cores as f64)).unwrap_or(1.0);
         // A node stores two frames for each that it computes.
         let input = rates.speed.unwrap_or(0.0) * cores / predicted.seconds_per_byte;
-        self.norms =
-            Norms { rates, timings, ample_link: predicted.wire_ratio * input, ample_disk: 2.0 * input };
+        let (ample_link, ample_disk) = (predicted.wire_ratio * input, 2.0 * input);
+        self.norms = Norms { rates, timings, ample_link, ample_disk, stamina };
         self.nodes.values_mut().for_each(|node| node.judge(at.now, &self.norms));
         let units = at.plan.plan.pieces.iter().zip(&predicted.piece_seconds).map(|(piece, seconds)| {
             let shards = piece.crew.teams().first().map_or(1, |team| team.shards.len());
@@ -127,6 +129,21 @@ impl Model {
                 Overhead { delivered_positions: positions as f64, ..std::mem::take(&mut self.overhead) };
             if is_settled {
                 self.costs.learn_prices(&predicted, self.position_bytes, &overhead);
+            }
+        }
+    }
+
+    /// The best speed that any node has kept up during this overload, or zero if that is over.
+    fn best_stamina(&mut self, at: &Situation) -> f64 {
+        for machine in &at.machines.nodes {
+            self.nodes.entry(machine.id).and_modify(|node| node.cores = machine.cores);
+        }
+        let records = self.nodes.values().filter_map(|node| node.stamina.record());
+        match records.reduce(|a, b| (a.0.max(b.0), a.1.max(b.1))) {
+            Some((last, best)) if at.now < last + stamina::REST => best,
+            _ => {
+                self.nodes.values_mut().for_each(|node| node.stamina.forget());
+                0.0
             }
         }
     }

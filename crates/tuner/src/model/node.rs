@@ -9,7 +9,8 @@ use retune_compiler::{Epoch, rate_text};
 use super::contrast::Contrast;
 use super::efficiency::Efficiency;
 use super::level::{Level, MEMORY};
-use crate::numbers::{median, since};
+use super::stamina::Stamina;
+use crate::numbers::{apart, median, since};
 use crate::{PieceUsage, Service, Usage};
 
 /// A processor below this part of the usual speed is named as slow.
@@ -18,6 +19,8 @@ const SLOW_PROCESSOR: f64 = 0.7;
 const SLOW_TRAFFIC: f64 = 0.5;
 /// Stops count once they take this part of a node's time. Less than that is ordinary pauses, which holders ride out.
 const MOSTLY_STOPPED: f64 = 0.5;
+/// A processor with this part of the usual speed still answers an echo in good time, so its link can be tested.
+const TESTABLE_PROCESSOR: f64 = 0.25;
 /// A transfer can be held up by its sender or by a busy processor, but nothing makes it faster than the link or the
 /// disk. So their rates go by this quantile of the samples, and not by the median.
 const TRAFFIC_QUANTILE: f64 = 0.75;
@@ -25,6 +28,8 @@ const TRAFFIC_QUANTILE: f64 = 0.75;
 const MIN_TASKS: u64 = 8;
 /// Nor is it compared on tasks that are smaller than this part of the usual ones.
 const MIN_TASK_SIZE: f64 = 0.4;
+/// Nor on a slice that is dearer or cheaper than the others by this factor, for its size.
+const MAX_HANDICAP: f64 = 1.1;
 
 /// An epoch, and a piece of its plan.
 pub(super) type PieceId = (Epoch, usize);
@@ -64,6 +69,8 @@ pub(super) struct Norms {
     /// A link or a disk with more bytes a second than this holds no processor back.
     pub ample_link: f64,
     pub ample_disk: f64,
+    /// The best speed that any node has kept up during this overload.
+    pub stamina: f64,
 }
 
 /// That a node is slower than the others, since when, and why.
@@ -93,6 +100,15 @@ pub enum Cause {
 impl Cause {
     pub fn is_processor(self) -> bool {
         matches!(self, Cause::Stopped(_) | Cause::Processor(_))
+    }
+
+    /// Whether late echoes would be the link's fault. On crowded cores, a node with a slow link often has a slow processor too.
+    pub fn allows_link_test(self) -> bool {
+        match self {
+            Cause::Stopped(_) => false,
+            Cause::Processor(speed) => speed >= TESTABLE_PROCESSOR,
+            Cause::Link { .. } | Cause::Disk { .. } => true,
+        }
     }
 
     /// The one word for it in `retune status`.
@@ -128,6 +144,8 @@ pub(super) struct NodeModel {
     /// Of the link and of the disk.
     contrasts: [Contrast; 2],
     efficiency: Efficiency,
+    pub stamina: Stamina,
+    pub cores: usize,
     /// How much dearer its slice of a piece is than the others, for its size. Part of a vector takes as long as a whole one.
     handicaps: BTreeMap<PieceId, f64>,
     /// Until then, the node's own rates for its link and its disk date from when its processor was throttled.
@@ -145,6 +163,8 @@ impl NodeModel {
             disk,
             contrasts: Default::default(),
             efficiency: Efficiency::default(),
+            stamina: Stamina::default(),
+            cores: 1,
             handicaps: BTreeMap::new(),
             throttled_until: Duration::ZERO,
             slowness: None,
@@ -208,7 +228,10 @@ impl NodeModel {
         let Service { speed, stopped, link_rate, disk_rate, was_link_full } = usage.service;
         let running = (stopped > MOSTLY_STOPPED).then_some(1.0 - stopped);
         if let Some(granted) = speed.into_iter().chain(running).reduce(f64::min) {
-            self.speed.record(now, granted * self.efficiency.get());
+            let worked = since(usage.meters.workers.elapsed, self.latest.meters.workers.elapsed);
+            let (busy, speed) = (worked / seconds / self.cores as f64, granted * self.efficiency.get());
+            let speed = self.stamina.discount(now, busy, speed, self.speed.present(), norms.stamina);
+            self.speed.record(now, speed);
         }
         // Before any input has come, the disk has been timed only on tables.
         let is_sound = now >= self.throttled_until && self.relative_speed(norms) >= SLOW_PROCESSOR;
@@ -216,14 +239,14 @@ impl NodeModel {
         if link_rate.is_none() && self.latest.service.link_rate.is_some() {
             self.link = Level::new(TRAFFIC_QUANTILE);
         }
-        if let Some(link_rate) = link_rate.filter(|_| is_sound) {
+        if let Some(link_rate) = link_rate.filter(|_| is_sound || self.is_link_full(usage, norms)) {
             // The node times only its input, which shares the link with the answers of other nodes.
             let received = usage.meters.received_bytes.saturating_sub(self.latest.meters.received_bytes);
             self.link.record(now, link_rate.max(received as f64 / seconds));
             if was_link_full {
                 self.link.believe(1);
             }
-            disk_rate.into_iter().for_each(|rate| self.disk.record(now, rate));
+            disk_rate.into_iter().filter(|_| is_sound).for_each(|rate| self.disk.record(now, rate));
         }
         self.latest.clone_from(usage);
         self.judge(now, norms);
@@ -245,15 +268,24 @@ impl NodeModel {
     }
 
     /// The processor seconds of the tasks since the last report: what the median node would have taken, and what this
-    /// one took. Much smaller tasks than the median node's are left out, since they are dearer on any processor.
+    /// one took. Much smaller tasks than the median node's are left out, since they are dearer on any processor. So are
+    /// slices that fill their vectors better or worse than the others, since it is only a guess what that costs.
     fn new_work(&self, usage: &Usage, norms: &Norms) -> (f64, f64) {
         let timed = usage.pieces.iter().filter(|piece| piece.tasks >= MIN_TASKS).filter_map(|piece| {
             let (own, usual) = (self.timing(piece), norms.timings.get(&(piece.epoch, piece.piece))?);
             let old = self.latest.pieces.iter().find(|it| (it.epoch, it.piece) == (piece.epoch, piece.piece));
             let work = (piece.work - old?.work).max(0.0);
-            (own.size >= MIN_TASK_SIZE * usual.size).then_some((work * usual.cost, work * own.cost))
+            let handicap = self.handicaps.get(&(piece.epoch, piece.piece));
+            (own.size >= MIN_TASK_SIZE * usual.size
+                && handicap.is_none_or(|&it| apart(it, 1.0) < MAX_HANDICAP))
+            .then_some((work * usual.cost, work * own.cost))
         });
         timed.fold((0.0, 0.0), |sums, it| (sums.0 + it.0, sums.1 + it.1))
+    }
+
+    /// Whether a test has found the link full, and the processor cannot explain that.
+    fn is_link_full(&self, usage: &Usage, norms: &Norms) -> bool {
+        usage.service.was_link_full && self.relative_speed(norms) >= TESTABLE_PROCESSOR
     }
 
     fn relative_speed(&self, norms: &Norms) -> f64 {
@@ -265,15 +297,15 @@ impl NodeModel {
             return Some(Cause::Stopped(self.latest.service.stopped));
         }
         let speed = self.relative_speed(norms);
-        if speed < SLOW_PROCESSOR {
-            return Some(Cause::Processor(speed));
-        }
         // The higher of the two levels, so that a fall must have lasted.
         let own = self.distinct_rates(|level| Some(level.present()?.max(level.dependable()?)));
         let slow = |own: Option<f64>, usual: Option<f64>, ample: f64| {
             own.zip(usual).filter(|&(rate, usual)| rate < (SLOW_TRAFFIC * usual).min(ample))
         };
         let link = slow(own.link, norms.rates.link, norms.ample_link);
+        if speed < SLOW_PROCESSOR && !(link.is_some() && self.is_link_full(&self.latest, norms)) {
+            return Some(Cause::Processor(speed));
+        }
         match (link, slow(own.disk, norms.rates.disk, norms.ample_disk)) {
             (Some((rate, usual)), disk) if disk.is_none_or(|(disk, _)| rate < disk) => {
                 Some(Cause::Link { rate, usual })

@@ -12,10 +12,11 @@ mod trials;
 
 use std::time::Duration;
 
-use retune_compiler::{Choices, Epoch, Machines, Proposal, predict};
+use retune_compiler::{Choices, Compiled, Epoch, Machines, Proposal, predict};
 
 use self::lessons::{Lessons, Veteran, structure};
 pub(crate) use self::rescue::MIN_USUAL_LINK;
+use self::rescue::Rescue;
 use self::search::{Candidate, MODEL_ERROR, change, search};
 use self::shortlist::Shortlist;
 pub(crate) use self::standing::Standing;
@@ -85,6 +86,8 @@ struct Asked {
     /// The costs on which that rests, and the part of the modelled rate that it is.
     costs: Costs,
     realised: f64,
+    /// For a trial: the plan that it interrupts, and what that was delivering flat out.
+    incumbent: Option<(Compiled, f64)>,
 }
 
 /// Why a plan was chosen.
@@ -190,22 +193,26 @@ impl Switching {
             reason: format!("{}. {why}", standing.describe(at, model)),
         };
         if at.paused {
-            let (_, slow) = standing.is_lagging.then(|| rescue::abandon(at, model, standing))??;
+            let Rescue { slow, .. } =
+                standing.is_lagging.then(|| rescue::plan(at, model, standing, &self.shortlist))??;
             return Some(decision(
                 Action::Bypass(slow),
                 "The slow nodes are routed round, as failed ones are".into(),
             ));
         }
         if (at.now >= self.held_until || standing.is_lagging)
-            && let Some((proposal, slow)) = rescue::abandon(at, model, standing)
+            && let Some(Rescue { proposal, slow, is_handover }) =
+                rescue::plan(at, model, standing, &self.shortlist)
         {
             let expected = self.forecast(standing, &proposal);
             self.ask(at, (model, standing), &proposal, expected, Ground::Model);
             let rate = model.rate_text(expected);
-            let why = format!(
-                "The slow nodes give up their shards at once, and the model's guess for the plan is then {rate}"
-            );
-            return Some(decision(Action::Abandon(Box::new(proposal), slow), why));
+            let (action, how) = match is_handover {
+                true => (Action::Switch(Box::new(proposal)), "hand over their state as it stands"),
+                false => (Action::Abandon(Box::new(proposal), slow), "give up their shards at once"),
+            };
+            let why = format!("The slow nodes {how}, and the model's guess for the plan is then {rate}");
+            return Some(decision(action, why));
         }
         if !self.is_settled(at.now) {
             return None;
@@ -287,7 +294,10 @@ impl Switching {
             model.costs().clone(),
             expected / predict(&new.compiled, &standing.machines).positions_per_second,
         );
-        self.asked = Some(Asked { time: at.now, blame, ground, before, expected, costs, realised });
+        let incumbent =
+            standing.pace.filter(|_| ground == Ground::Trial).map(|it| (at.plan.clone(), it.rate));
+        self.asked =
+            Some(Asked { time: at.now, blame, ground, before, expected, costs, realised, incumbent });
     }
 
     /// How the last switch turned out, once that can be told.
@@ -404,7 +414,7 @@ impl Switching {
     ) -> Option<Veteran> {
         let (pace, machines) = (standing.pace?, model.upcoming(&at.machines));
         let (modelled, realised) = (predict(at.plan, &machines).positions_per_second, standing.realised?);
-        let limit = modelled * realised;
+        let limit = (modelled * realised).max(pace.rate);
         // A pace says little while the nodes change, or input is late. But the verdict on a switch of ours cannot wait for calm.
         let is_verdict = |it: &Asked| it.ground == Ground::Trial || at.now < it.time + TIMING_TIMEOUT;
         if !self.present.as_ref().is_some_and(is_verdict)
@@ -428,13 +438,19 @@ impl Switching {
                 is_ours && realised * LARGE_CHANGE < 1.0 && (it.rate > limit * MODEL_ERROR || kept_up)
             }
         };
-        let mut veterans = self.lessons.veterans(at.plan, &machines);
-        veterans.retain(|it| {
-            is_better(it)
-                && !self.shortlist.has_failed(&it.proposal.compiled)
-                && (at.obstacle)(&it.proposal).is_none()
+        let is_open = |it: &Veteran| {
+            !self.shortlist.has_failed(&it.proposal.compiled) && (at.obstacle)(&it.proposal).is_none()
+        };
+        // A trial changes what each node has to do, and with that how quick it seems. So the two paces are compared as they
+        // were measured, and the winner returns with the very shards that it had.
+        let incumbent = self.present.as_mut().and_then(|it| it.incumbent.take()).and_then(|(plan, rate)| {
+            let proposal = Proposal::of(plan, &machines).ok().filter(|it| it.runs_on(&machines))?;
+            (rate > pace.rate).then_some(Veteran { proposal, rate, is_measured: true, has_lost: false })
         });
-        let best = veterans.into_iter().max_by(|a, b| a.rate.total_cmp(&b.rate))?;
+        let best = incumbent.filter(is_open).or_else(|| {
+            let veterans = self.lessons.veterans(at.plan, &machines).into_iter();
+            veterans.filter(|it| is_better(it) && is_open(it)).max_by(|a, b| a.rate.total_cmp(&b.rate))
+        })?;
         self.lessons.note_loss();
         self.shortlist.close(at.now);
         self.trials.note_loss(at.now);

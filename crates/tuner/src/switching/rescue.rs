@@ -1,13 +1,15 @@
-//! Gives up on nodes that hold the stream back by more than their death would.
+//! Takes their shards from nodes that hold the stream back by more than their death would.
 //!
-//! An ordinary switch takes state from its owners. If those crawl, it is quicker to go back to the last
-//! snapshot without them.
+//! The same pieces are placed on the other nodes, whose shards can then start from the owners' state as it stands. That
+//! costs a slow processor next to nothing. But if the owners' links crawl, or no live switch can be made now, the owners
+//! are given up, and the others go back to the last snapshot.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use retune_compiler::{Choices, NodeId, Proposal};
 
+use super::shortlist::Shortlist;
 use super::standing::Standing;
 use crate::model::{LARGE_CHANGE, Model, NOISE};
 use crate::{Cause, Situation, Slowness};
@@ -34,8 +36,20 @@ fn is_cured_by_leaving(cause: Cause) -> bool {
     }
 }
 
-/// The present plan placed on the other nodes, and those that are given up.
-pub(super) fn abandon(at: &Situation, model: &Model, standing: &Standing) -> Option<(Proposal, Vec<NodeId>)> {
+pub(super) struct Rescue {
+    /// The present plan, placed on the other nodes.
+    pub proposal: Proposal,
+    pub slow: Vec<NodeId>,
+    /// Whether the slow nodes hand their state over in a live switch. If not, they are given up.
+    pub is_handover: bool,
+}
+
+pub(super) fn plan(
+    at: &Situation,
+    model: &Model,
+    standing: &Standing,
+    shortlist: &Shortlist,
+) -> Option<Rescue> {
     if !standing.is_behind && (!standing.is_slipping || standing.modelled > ROUGHNESS * standing.demand()) {
         return None;
     }
@@ -56,12 +70,8 @@ pub(super) fn abandon(at: &Situation, model: &Model, standing: &Standing) -> Opt
     let pieces = at.plan.plan.pieces.iter().enumerate().filter(|&(index, _)| at.plan.is_sequential(index));
     let mut with_state = pieces.flat_map(|(_, piece)| piece.crew.teams()).flat_map(|team| &team.shards);
     let has_state = with_state.any(|shard| slow.binary_search(&shard.nodes[0]).is_ok());
-    // A paused tuner has no ordinary switch to fall back on.
-    if has_state && !at.paused && replay > REPLAY_SECONDS * expected / standing.modelled {
-        return None;
-    }
     // A full link would hold up the state that it must hand over, and delivers well below its rate.
-    let is_worth_it = match causes.into_iter().all(Cause::is_processor) {
+    let is_worth_it = match causes.iter().all(|it| it.is_processor()) {
         true => (has_state || at.paused) && expected > CRAWL * standing.modelled,
         false if expected > LARGE_CHANGE * standing.modelled => true,
         false => {
@@ -70,5 +80,14 @@ pub(super) fn abandon(at: &Situation, model: &Model, standing: &Standing) -> Opt
                 && standing.recent_delivery * NOISE < standing.modelled
         }
     };
-    is_worth_it.then_some((proposal, slow))
+    if !is_worth_it {
+        return None;
+    }
+    // A paused tuner has no ordinary switch to fall back on.
+    let is_replay_long = has_state && !at.paused && replay > REPLAY_SECONDS * expected / standing.modelled;
+    let is_handover = !at.paused
+        && causes.iter().all(|it| matches!(it, Cause::Processor(_)))
+        && !shortlist.has_failed(&proposal.compiled)
+        && (at.obstacle)(&proposal).is_none();
+    (is_handover || !is_replay_long).then_some(Rescue { proposal, slow, is_handover })
 }

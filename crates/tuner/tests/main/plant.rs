@@ -18,6 +18,8 @@ const PREPARATION: f64 = 1.0;
 const DEARER: f64 = 1.3;
 /// The part of a link's rate that bursts of input leave in use.
 const USABLE_LINK: f64 = 0.85;
+/// A node that limits a plan uses at least this part of its processor. The rest is waiting.
+const FLAT_OUT: f64 = 0.85;
 /// As in a node's own estimate of a task's cost.
 const TASKS_REMEMBERED: f64 = 8.0;
 
@@ -52,6 +54,10 @@ pub struct Plant {
     pub luck: fn(&Proposal) -> f64,
     /// Whether work waits for blocks that its sources are late to bring, and so not for cores.
     pub waits_for_sources: bool,
+    /// Whether a node's part of a core is a quota, within which it runs the faster the less it has to do.
+    pub is_under_quota: bool,
+    /// The node whose link a test has found full.
+    pub full_link: Option<usize>,
     /// How much dearer still the last stage is than it claims.
     pub last_stage_dearer: f64,
     /// What the controller would say against a plan.
@@ -100,6 +106,8 @@ impl Plant {
             hidden_loss: 1.0,
             luck: |_| 1.0,
             waits_for_sources: false,
+            is_under_quota: false,
+            full_link: None,
             last_stage_dearer: 1.0,
             obstacle: |_| None,
             is_withdrawn: |_| false,
@@ -186,7 +194,11 @@ impl Plant {
             usage.disk_bytes += 1 + (load.disk * time * it.disk) as u64;
             usage.meters.processor += seconds(load.processor * time * it.granted);
             let (link_rate, disk_rate) = (Some(it.link), Some(it.disk));
-            usage.service = Service { speed: Some(it.granted), link_rate, disk_rate, ..Service::default() };
+            let busy = (load.processor * time / STEP / FLAT_OUT).min(1.0);
+            let speed = if self.is_under_quota { (it.granted / busy).min(1.0) } else { it.granted };
+            usage.meters.workers.elapsed += seconds(STEP * busy * it.granted / speed);
+            let was_link_full = self.full_link == Some(node);
+            usage.service = Service { speed: Some(speed), link_rate, disk_rate, was_link_full, stopped: 0.0 };
             tuner.observe(usage.clock, NodeId(node as u32), usage);
         }
     }

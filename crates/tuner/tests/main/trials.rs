@@ -61,6 +61,23 @@ fn plans_that_lose_are_withdrawn_and_none_is_tried_twice() {
     assert!(plant.limit > 0.97 * before && plant.delivered > 0.93 * 600.0 * before, "{:#?}", plant.switches);
 }
 
+#[test]
+fn a_trial_that_loses_gives_way_to_the_very_plan_that_it_interrupted() {
+    let (mut plant, mut tuner) = heavy_state(2.0);
+    let first = plant.present.plan().clone();
+    while trials(&plant) == 0 && plant.now < 30.0 {
+        plant.run(&mut tuner, 0.25, |_, _| SOUND);
+    }
+    assert_eq!((trials(&plant), plant.switches.len()), (1, 1), "{:#?}", plant.switches);
+    // Meanwhile some nodes seem quicker, so the same choices would now be placed otherwise.
+    let uneven = |node: usize, _| Condition { granted: if node < 4 { 2.0 } else { 1.0 }, ..SOUND };
+    plant.luck = |_| 0.5;
+    while plant.epoch.0 < 3 && plant.now < 60.0 {
+        plant.run(&mut tuner, 0.25, uneven);
+    }
+    assert!(plant.epoch.0 == 3 && *plant.present.plan() == first, "{:#?}", plant.switches);
+}
+
 fn is_dealt_first(plan: &Proposal) -> bool {
     plan.plan().pieces[0].crew.teams().is_empty()
 }

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use retune_compiler::{Epoch, Layout, NodeId};
+use retune_compiler::{Epoch, Layout, NodeId, predict};
 use retune_tuner::{Service, Tuner, Usage};
 
 use crate::cases::{NODES, SLOW, noisy, one, start};
-use crate::plant::{Condition, SOUND};
+use crate::plant::{Condition, Plant, SOUND, truth};
 
 fn named(tuner: &Tuner) -> Vec<(u32, &'static str)> {
     (0..NODES as u32)
@@ -35,6 +35,34 @@ fn a_slow_processor_link_or_disk_is_named_for_as_long_as_it_lasts() {
         assert!(plant.last_stay.contains(&format!("the {resource} of node3")), "{}", plant.last_stay);
         plant.run(&mut tuner, 10.0, one(3, SOUND));
         assert_eq!((named(&tuner), plant.switches), (vec![], vec![]));
+    }
+}
+
+#[test]
+fn under_a_quota_busy_nodes_are_not_named_beside_those_that_have_been_relieved() {
+    let (mut plant, mut tuner) = start("kestrel", Layout::Dealt, 1.0);
+    (plant.is_under_quota, plant.paused) = (true, true);
+    plant.run(&mut tuner, 10.0, |_, _| SLOW);
+    let graph = plant.present.compiled.graph.clone();
+    plant.present = Plant::new(&graph, 2, Layout::CornerTurn, 1.0).present;
+    plant.epoch = plant.epoch.next();
+    plant.run(&mut tuner, 20.0, |_, _| SLOW);
+    let loads = predict(&plant.present.compiled, &truth(&graph, &[SLOW; NODES])).nodes;
+    assert!(loads[2..].iter().all(|it| it.processor < 0.6), "the others were not relieved");
+    assert_eq!(named(&tuner), []);
+    plant.run(&mut tuner, 5.0, |node, _| Condition { granted: if node == 1 { 0.1 } else { 0.3 }, ..SOUND });
+    assert_eq!(named(&tuner), [(1, "processor")]);
+}
+
+#[test]
+fn a_link_that_a_test_has_found_full_is_blamed_before_a_processor_that_is_only_crowded() {
+    for (granted, resource) in [(0.5, "link"), (0.1, "processor")] {
+        let (mut plant, mut tuner) = start("kestrel", Layout::Dealt, 0.5);
+        plant.run(&mut tuner, 10.0, one(3, Condition { granted, ..SOUND }));
+        assert_eq!(named(&tuner), [(3, "processor")]);
+        plant.full_link = Some(3);
+        plant.run(&mut tuner, 3.0, one(3, Condition { granted, link: 1e6, ..SOUND }));
+        assert_eq!(named(&tuner), [(3, resource)]);
     }
 }
 

@@ -108,7 +108,7 @@ fn heirs(agent: &Agent, origin: Origin, route: &Route) -> Option<Vec<Route>> {
         Origin::Mirrored { .. } | Origin::Borrowed { .. } | Origin::Cache(_) => false,
     };
     let is_for_watchers = agent.is_viewer || origin.urgency() == Some(Urgency::Watch);
-    if !may_ask || !run.hedging || is_for_watchers {
+    if !may_ask || is_for_watchers {
         return None;
     }
     let (epoch, tasks) = agent.resolved.heirs(job, &route.name)?;

@@ -192,12 +192,8 @@ impl<T> PendingRequest<T> {
     /// Passes over silent nodes, and brings what each node has been told up to date.
     pub fn send(&mut self, agent: &mut Agent) {
         let (Some(via), Some(run)) = (self.route.via, &agent.resolved.run) else { return };
-        let (run, hedging, is_costly) = (run.id, run.hedging, self.is_costly(run));
-        let is_out = |node| match (hedging, is_costly) {
-            (false, _) => agent.peers.is_lost(node),
-            (true, false) => agent.peers.is_silent(node),
-            (true, true) => agent.peers.is_absent(node),
-        };
+        let (run, is_costly) = (run.id, self.is_costly(run));
+        let is_out = |node| if is_costly { agent.peers.is_absent(node) } else { agent.peers.is_silent(node) };
         let stand_ins =
             self.nodes[self.route.nodes.len()..].iter().filter(|&&node| !agent.peers.is_lost(node));
         let needs_stand_in = self.nodes.iter().all(|&node| is_out(node)) && stand_ins.count() < MAX_STAND_INS;

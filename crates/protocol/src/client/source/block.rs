@@ -266,6 +266,8 @@ impl Block {
                 self.dispatch(agent, lanes, index, false);
             }
         }
+        // A holder may have got the block from another node while we only offered it, so no sending has asked it.
+        self.request_relays(agent);
     }
 
     /// Two receipts that still stand and that count as two copies, if it has them.
@@ -289,5 +291,36 @@ impl Block {
         });
         let mut pairs = holders.iter().flat_map(|&first| holders.iter().map(move |&second| [first, second]));
         pairs.find(|[a, b]| agent.view().may_pair(a.receipt.holder.node, b.receipt.holder.node))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::{RUN, SECRET, build, view};
+    use crate::model::block::{Holder, Receipt};
+    use crate::model::resolved_view::ResolvedView;
+    use crate::{Incarnation, ViewVersion};
+
+    #[test]
+    fn a_holder_that_got_the_block_from_another_node_is_asked_to_relay_it() {
+        let mut agent = Agent::new(build, 0);
+        agent.resolved = ResolvedView::new(view(), build);
+        let label = Label::new(RUN, Key::Input { frame: 0, source: 0 }, Incarnation(1), b"");
+        let mut block = Block::new(label, Bytes::new(), Nodes::new(), None, SECRET);
+        let [holder, other] = [0, 1].map(|node| block.add_copy(&agent, NodeId(node)));
+        (block.copies[holder].state, block.copies[other].state) = (State::Offered, State::ToRelay);
+        block.give_up_relays(&mut agent, &mut Lanes::default());
+        assert_eq!(block.copies[other].via, None);
+
+        let version = ViewVersion(1);
+        let receipt = Receipt {
+            holder: Holder { node: NodeId(0), since: version },
+            roster: version,
+            needs_view: version,
+        };
+        block.copies[holder].state = State::Stored(SignedReceipt { receipt, signature: Default::default() });
+        block.give_up_relays(&mut agent, &mut Lanes::default());
+        assert_eq!(block.copies[other].via, Some(NodeId(0)));
     }
 }

@@ -18,13 +18,18 @@ pub(super) struct Unbroken {
 }
 
 impl Unbroken {
-    /// Takes whatever is left of the frames that are gone out of `found`.
-    pub fn find(id: &Identity, found: &mut BTreeMap<u64, Finding>, view: &View) -> Unbroken {
+    /// Takes whatever is left of the frames that are gone out of `found`, which begins at `first_frame`.
+    pub fn find(
+        id: &Identity,
+        first_frame: u64,
+        found: &mut BTreeMap<u64, Finding>,
+        view: &View,
+    ) -> Unbroken {
         let end_of = |frame| {
             id.tokens(frame).start + found.get(&frame).map_or(0, |it| (it.len / id.token_bytes) as u64)
         };
         let (mut gone, is_dispensable) = (Vec::new(), dispensable_frames(&id.graph, view, id.source));
-        let mut broken = (view.marks.first_frame..).filter(|&frame| end_of(frame) != id.tokens(frame).end);
+        let mut broken = (first_frame..).filter(|&frame| end_of(frame) != id.tokens(frame).end);
         let short = loop {
             match broken.next().expect("only so much was found") {
                 frame if is_dispensable(frame) => gone.push(frame),
@@ -32,7 +37,7 @@ impl Unbroken {
             }
         };
         let ingested = id.graph.input_before(id.input, view.marks.ingested).min(view.input_end(id.input));
-        let last = found.keys().last().copied().unwrap_or(0).max(view.marks.first_frame);
+        let last = found.keys().last().copied().unwrap_or(0).max(first_frame);
         let sent = end_of(last).max(ingested).max(view.sources[id.source].acknowledged);
         let extent = end_of(short).min(sent);
         gone.iter().for_each(|frame| _ = found.remove(frame));

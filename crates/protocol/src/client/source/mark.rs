@@ -11,6 +11,7 @@ pub(super) enum Mark {
     Wanted {
         note: String,
         end: bool,
+        is_last: bool,
     },
     /// The note says nothing of the tokens, so it need not wait for them.
     Amending(String),
@@ -20,6 +21,22 @@ pub(super) enum Mark {
 }
 
 impl Source {
+    /// A source that has left sends nothing more in that incarnation. It renews itself once its caller has more for it.
+    pub(super) fn come_back(&mut self) -> Result<(), Failure> {
+        if matches!(self.mark, Mark::Requested(_)) {
+            self.leave_mark()?;
+        }
+        let has_more = match self.mark {
+            Mark::Done => self.writer().map(|writer| writer.cursor) != self.left_at,
+            Mark::Wanted { .. } | Mark::Amending(_) => true,
+            Mark::Requested(_) | Mark::Parting => false,
+        };
+        if has_more && self.renewal.is_none() {
+            self.renew(true);
+        }
+        Ok(())
+    }
+
     /// Fails if the source is held at a limit that will never rise.
     pub(super) fn leave_mark(&mut self) -> Result<(), Failure> {
         let is_out_of_turn = self.is_out_of_turn();
@@ -42,26 +59,30 @@ impl Source {
         }
         let is_acknowledged =
             writer.checked == writer.cursor && writer.replicated >= writer.cursor.max(writer.extent);
-        let mark = |acknowledged, note, end| Request::Mark {
+        let mark = |acknowledged, note, end, is_last| Request::Mark {
             run,
             source,
             incarnation,
             acknowledged,
             note,
             end,
+            is_last,
             secret,
         };
         match &self.mark {
             Mark::Done | Mark::Wanted { .. } | Mark::Amending(_) if is_out_of_turn => {}
             Mark::Done | Mark::Wanted { .. } | Mark::Amending(_) if is_cut_short => {
-                agent.request(mark(end, entry.note.clone(), false));
+                agent.request(mark(end, entry.note.clone(), false, false));
                 self.mark = Mark::Parting;
             }
-            Mark::Wanted { note, end } if is_acknowledged => {
-                self.mark = Mark::Requested(agent.request(mark(writer.replicated, note.clone(), *end)));
+            Mark::Wanted { note, end, is_last } if is_acknowledged => {
+                self.left_at = is_last.then_some(writer.cursor);
+                self.mark =
+                    Mark::Requested(agent.request(mark(writer.replicated, note.clone(), *end, *is_last)));
             }
             Mark::Amending(note) => {
-                self.mark = Mark::Requested(agent.request(mark(entry.acknowledged, note.clone(), false)));
+                self.mark =
+                    Mark::Requested(agent.request(mark(entry.acknowledged, note.clone(), false, false)));
             }
             &Mark::Requested(id) if granted(agent, id)?.is_some() => {
                 (self.mark, self.dirty) = (Mark::Done, is_cut_short || is_halted)

@@ -82,6 +82,8 @@ pub struct Source {
     secret: Secret,
     /// Whether it waits to be given a slice.
     is_standby: bool,
+    /// Whether its caller begins after all that is acknowledged.
+    is_resuming: bool,
     phase: Phase,
     /// The request for a renewal, when the next may be made, and the writer that the caller uses until it is over.
     renewal: Option<u64>,
@@ -90,6 +92,8 @@ pub struct Source {
     /// The version of the roster under which its jury was last found good enough.
     jury_kept_under: ViewVersion,
     mark: Mark,
+    /// The token at which this incarnation has told the controller that it stops.
+    left_at: Option<u64>,
     handover: Handover,
     turn: OwnTurn,
     role: Role,
@@ -130,12 +134,14 @@ impl Source {
             run,
             secret,
             is_standby: false,
+            is_resuming: false,
             phase: Phase::Opening(None),
             renewal: None,
             next_renewal: Time::ZERO,
             predecessor: None,
             jury_kept_under: ViewVersion(0),
             mark: Mark::Done,
+            left_at: None,
             handover: Handover::default(),
             turn: OwnTurn::default(),
             role: Role::Real,
@@ -168,6 +174,12 @@ impl Source {
     /// It fails if a fill is open already.
     pub fn standing_in(self) -> Source {
         Source { role: Role::StandIn, ..self }
+    }
+
+    /// Makes it one whose caller repeats no acknowledged token. It then opens as quickly behind any backlog. If the caller
+    /// does go back, those tokens may be refused as [`Failure::Released`].
+    pub fn resuming(self) -> Source {
+        Source { is_resuming: true, ..self }
     }
 
     pub fn with_earliest_rejoin(self, earliest_rejoin: u64) -> Source {
@@ -229,7 +241,7 @@ impl Source {
 
     /// The bytes of the stray that begins at `token`, until the caller has passed it.
     pub fn stray(&self, token: u64) -> Option<Bytes> {
-        self.writer()?.released.stray(token)
+        Some(self.writer()?.released.stray(token)?.bytes.clone())
     }
 
     /// Gives up on the requests that have no reply. Returns whether the outcome of any is unknown.
@@ -309,7 +321,14 @@ impl Source {
     /// Once all is acknowledged, leaves `note` for the next incarnation, and with `end` ends the stream.
     pub fn mark(&mut self, note: String, end: bool) {
         self.flush();
-        self.mark = Mark::Wanted { note, end };
+        self.mark = Mark::Wanted { note, end, is_last: false };
+    }
+
+    /// The same, for a source that stops while the stream stays open. Its successor then knows that it has missed nothing,
+    /// whichever disks are lost. If this source does go on, it first becomes a new incarnation.
+    pub fn leave(&mut self, note: String) {
+        self.flush();
+        self.mark = Mark::Wanted { note, end: false, is_last: true };
     }
 
     /// Leaves `note` without waiting for what has been pushed. It returns false, and does nothing, during another mark.
@@ -386,6 +405,9 @@ impl Source {
             && self.fenced_at.is_some_and(|since| self.agent.now > since + FENCE_VIEW_TIMEOUT)
         {
             return Err(Failure::Fenced);
+        }
+        if self.left_at.is_some() {
+            return self.come_back();
         }
         let (agent, Phase::Writing(writer)) = (&mut self.agent, &mut self.phase) else { return Ok(()) };
         if self.turn.is_outdated {
@@ -520,6 +542,7 @@ impl Client for Source {
             acknowledged: self.writer().map_or(0, |writer| writer.replicated),
             is_busy: self.is_busy(),
             next_frame: self.writer().map_or(0, |writer| writer.copies.next_frame()),
+            sent: self.writer().map(|writer| writer.checked.max(writer.extent)),
             is_movable: self.turn.is_movable,
             stored_frames: self.stored_frames(),
         };

@@ -94,25 +94,32 @@ impl Source {
         let (agent, Phase::Scanning(id, scan)) = (&mut self.agent, &mut self.phase) else { return Ok(()) };
         let Identity { run, source, incarnation, secret, .. } = *id;
         let is_first = agent.view().sources[source].adoptions.latest().is_none();
-        let found =
-            if is_first { Some(Default::default()) } else { scan.advance(agent, run, source, incarnation) };
+        let needed_from = match &self.predecessor {
+            Some(old) => old.checked.min(old.replicated),
+            None if self.is_resuming => u64::MAX,
+            None => 0,
+        };
+        let found = if is_first { Some(Default::default()) } else { scan.advance(agent, id, needed_from) };
         // A node that trimmed a frame says nothing of it, so our floor must be as new as theirs.
         let is_current = agent.view().marks.first_frame >= scan.first_frame;
-        let Some(Conclusion { findings, roster, write_offs }) = found.filter(|_| is_current) else {
+        let Some(Conclusion { from_frame, findings, roster, write_offs }) = found.filter(|_| is_current)
+        else {
             return Ok(());
         };
         if self.handover.take_is_unread() {
             scan.repeat();
             return Ok(());
         }
-        let (writer, found) = Writer::new(id.clone(), findings, agent.view())?;
+        let (writer, found) = Writer::new(id.clone(), from_frame, findings, agent.view())?;
         // Nodes that were given up have acknowledged tokens. A new source is refused for that. One that has begun
         // keeps its buffer, and its recovery scan goes on until they are back or the floor has passed those tokens.
         let acknowledged = agent.view().sources[source].acknowledged;
         if self.predecessor.as_ref().is_some_and(|old| found.extent < old.replicated.max(acknowledged)) {
             return Ok(());
         }
-        let adoption = Adoption { found, roster, write_offs, needs_jury: id.has_jury, host: self.host };
+        let is_renewal = self.predecessor.is_some();
+        let adoption =
+            Adoption { found, roster, write_offs, is_renewal, needs_jury: id.has_jury, host: self.host };
         let request = agent.request(Request::Adopt { run, source, incarnation, adoption, secret });
         self.phase = Phase::Adopting(request, Box::new(writer));
         Ok(())

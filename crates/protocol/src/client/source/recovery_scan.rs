@@ -4,19 +4,23 @@
 //! with less, by writing nodes off. The recovery scan then says that it relied on that, and the controller expels them.
 //!
 //! A damaged block that no other node knows of was never acknowledged. Its bytes are gone, so it is passed over.
+//!
+//! A source that will repeat no acknowledged token leaves those frames out, so that its scan does not grow with the
+//! backlog. It then knows as much of them as a source that had never stopped. But once input may be lost, it asks for all.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use retune_compiler::NodeId;
 
+use super::writer::Identity;
 use crate::agent::Agent;
-use crate::model::block::{Holder, Item, Key, Label, Receipt, SourceId};
+use crate::model::block::{Holder, Item, Key, Label, Receipt};
 use crate::model::coverage::Coverage;
 use crate::model::resolved_view::ResolvedView;
-use crate::model::view::{RunId, Standing};
+use crate::model::view::Standing;
 use crate::settings::RETRY_INTERVAL;
 use crate::wire::inventory::{Condition, Page};
-use crate::{Incarnation, Link, Message, Nodes, Time, ViewVersion};
+use crate::{Link, Message, Nodes, Time, ViewVersion};
 
 #[derive(Default)]
 pub(super) struct RecoveryScan {
@@ -26,6 +30,8 @@ pub(super) struct RecoveryScan {
     roster: ViewVersion,
     /// The highest that any node has trimmed to.
     pub first_frame: u64,
+    /// The frames before this one are left out. `None` until the first node is asked.
+    from_frame: Option<u64>,
 }
 
 /// The pages that one node has sent so far, all under the same receipt.
@@ -49,6 +55,8 @@ pub(super) struct Finding {
 
 #[derive(Default)]
 pub(super) struct Conclusion {
+    /// All frames before this one are acknowledged, and were not looked for.
+    pub from_frame: u64,
     /// By frame.
     pub findings: BTreeMap<u64, Finding>,
     /// The version of the roster under which the nodes answered.
@@ -82,18 +90,12 @@ impl RecoveryScan {
 
     /// Where the next page of `node` begins. `None` if it has sent them all.
     fn next_frame(&self, node: NodeId) -> Option<u64> {
-        self.answers.get(&node).map_or(Some(0), |answer| answer.next_frame)
+        self.answers.get(&node).map_or(self.from_frame, |answer| answer.next_frame)
     }
 
-    /// Asks whoever has not answered, and concludes once enough have.
-    pub fn advance(
-        &mut self,
-        agent: &mut Agent,
-        run: RunId,
-        source: SourceId,
-        incarnation: Incarnation,
-    ) -> Option<Conclusion> {
-        let roster = agent.view().roster.clone();
+    /// Asks whoever has not answered, and concludes once enough have. The source will send no token before `needed_from`.
+    pub fn advance(&mut self, agent: &mut Agent, id: &Identity, needed_from: u64) -> Option<Conclusion> {
+        let (&Identity { run, source, incarnation, .. }, roster) = (id, agent.view().roster.clone());
         // Repair may move a block to a node that has answered, from one that then loses it and answers too.
         // Any such loss shows in the roster, so only answers under the newest roster count.
         if std::mem::replace(&mut self.roster, roster.changed) != roster.changed {
@@ -101,6 +103,13 @@ impl RecoveryScan {
         }
         // One that is down for its disk still runs. It is asked if it cannot be spared.
         let can_spare_none = !agent.view().can_spare(roster.in_doubt());
+        let may_be_lost = can_spare_none || !agent.view().losses.suspects.is_empty();
+        let known =
+            if may_be_lost { 0 } else { id.frame_of(needed_from.min(agent.resolved.acknowledged(source))) };
+        let from_frame = self.from_frame.map_or(known, |frame| frame.min(known));
+        if self.from_frame.replace(from_frame) != Some(from_frame) {
+            (self.answers, self.asked) = Default::default();
+        }
         let is_asked = |node| roster.is_alive(node) || (can_spare_none && roster.is_readable(node));
         self.answers.retain(|&node, Answer { receipt, .. }| {
             let is_standing = is_asked(node) && receipt.holder == Holder { node, since: roster[node].since };
@@ -142,6 +151,7 @@ impl RecoveryScan {
         let holders = self.answers.iter().filter(|(_, answer)| has_lone(answer)).map(|(&node, _)| node);
         let is_complete = coverage.has_heard_all() || (can_spare && coverage.proves_unreplicated(holders));
         (is_complete || are_written_off).then(|| Conclusion {
+            from_frame,
             findings: self.findings(&agent.resolved, &lone),
             roster: roster.changed,
             write_offs: (!is_complete).then_some(roster.changed),

@@ -6,14 +6,13 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use bytes::Bytes;
-
 use crate::failure::Failure;
+use crate::model::content::Content;
 
 pub(super) struct ReleasedTokens {
     token_bytes: usize,
     /// The strays that the caller has yet to pass, by their first token. Each lies within one frame.
-    strays: BTreeMap<u64, Bytes>,
+    strays: BTreeMap<u64, Content>,
     /// Released tokens before this one are left out, at the caller's request.
     skipped_before: u64,
 }
@@ -23,12 +22,12 @@ impl ReleasedTokens {
         ReleasedTokens { token_bytes, strays: BTreeMap::new(), skipped_before: 0 }
     }
 
-    pub fn keep_stray(&mut self, first: u64, bytes: Bytes) {
-        self.strays.insert(first, bytes);
+    pub fn keep_stray(&mut self, first: u64, stray: Content) {
+        self.strays.insert(first, stray);
     }
 
-    pub fn stray(&self, first: u64) -> Option<Bytes> {
-        self.strays.get(&first).cloned()
+    pub fn stray(&self, first: u64) -> Option<&Content> {
+        self.strays.get(&first)
     }
 
     /// Drops the strays that end by `token`.
@@ -54,7 +53,7 @@ impl ReleasedTokens {
         if let Some((&first, stray)) = self.strays.range(..=tokens.start).next_back() {
             let end = first + (stray.len() / self.token_bytes) as u64;
             let shared = tokens.start.min(end) - first..tokens.end.min(end) - first;
-            if !ours.starts_with(&stray[bytes(shared.start)..bytes(shared.end)]) {
+            if !ours.starts_with(&stray.bytes[bytes(shared.start)..bytes(shared.end)]) {
                 return Err(Failure::Different { first, end });
             }
             known_end = known_end.max(end);

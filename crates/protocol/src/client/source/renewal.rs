@@ -86,7 +86,7 @@ impl Source {
             Phase::Writing(_) => self.filling = Filling::Undecided,
             _ => {}
         }
-        self.fenced_at = None;
+        (self.fenced_at, self.left_at) = (None, None);
         Ok(())
     }
 }
@@ -202,7 +202,7 @@ mod tests {
         let incarnation = Incarnation(2);
         answer(&mut source, (incarnation, SECRET), Reply::Opened { source: 0, incarnation });
         let Phase::Adopting(_, writer) = &mut source.phase else { panic!("{:?}", source.failure) };
-        **writer = Writer::new(writer.id.clone(), findings, source.agent.view()).unwrap().0;
+        **writer = Writer::new(writer.id.clone(), 0, findings, source.agent.view()).unwrap().0;
         source
     }
 
@@ -233,6 +233,22 @@ mod tests {
             answer(&mut alone, (incarnation, SECRET), Reply::Done);
             assert!(alone.failure().is_none() && alone.found().is_some());
         }
+    }
+
+    #[test]
+    fn a_source_that_has_gone_back_yields_no_turn_before_its_repeats_are_compared() {
+        let yields_from = |token| {
+            let label = Label::new(RunId(1), Key::Input { frame: 0, source: 0 }, Incarnation(1), b"a frame.");
+            let finding = Finding { label, len: label.len, nodes: vec![NodeId(0), NodeId(1)], copies: 2 };
+            let mut source = adopting([(0, finding)].into()).movable();
+            answer(&mut source, (Incarnation(2), SECRET), Reply::Done);
+            assert_eq!(source.found().map(|found| found.extent), Some(8));
+            source.begin(token);
+            source.turn.asked = Some(0);
+            source.advance().unwrap();
+            source.turn.is_offered()
+        };
+        assert_eq!([yields_from(3), yields_from(8)], [false, true]);
     }
 
     #[test]

@@ -7,7 +7,7 @@ use crate::wire::supply::{Order, OrderId, Sending, Takeover};
 impl Source {
     /// Makes it wait for [`Source::assign`].
     pub fn standing_by(self) -> Source {
-        Source { is_standby: true, ..self }
+        Source { is_standby: true, ..self.resuming() }
     }
 
     /// Whether it has dialled every node.

@@ -84,7 +84,7 @@ impl Source {
         // An incarnation that has a jury has it for all its senders.
         let has_jury = id.has_jury || view.sources[id.source].jury.is_some();
         let start = id.tokens(turn.frames.start).start;
-        let (mut writer, _) = Writer::new(Identity { has_jury, ..id }, Default::default(), view)?;
+        let (mut writer, _) = Writer::new(Identity { has_jury, ..id }, 0, Default::default(), view)?;
         (writer.extent, writer.replicated, writer.has_adopted) = (start, start, true);
         writer.begin(start);
         self.handover = Handover::of_turn(turn.frames.start);

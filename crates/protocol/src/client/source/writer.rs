@@ -16,6 +16,7 @@ use super::recovery_scan::Finding;
 use super::released::ReleasedTokens;
 use crate::agent::Agent;
 use crate::failure::Failure;
+use crate::limits::MAX_FETCHES;
 use crate::machine::ms;
 use crate::model::block::{Item, Key, Label, SourceId, checksum};
 use crate::model::content::Content;
@@ -28,6 +29,8 @@ use crate::{Incarnation, Link, Message, Nodes, Packing, Secret, Time};
 /// Even a small buffer takes this many tiny blocks, so that they can share syncs.
 const MIN_BUFFERED_BLOCKS: usize = 256;
 const REFETCH_DELAY: Duration = ms(40);
+/// Small blocks are adopted so many bytes at a time. A fast source leaves hundreds, and each fetch takes a round trip.
+const ADOPTION_BYTES: usize = 8 << 20;
 
 /// Who is writing what.
 #[derive(Clone)]
@@ -82,9 +85,10 @@ pub(super) struct Writer {
 }
 
 impl Writer {
-    /// Returns the writer, and what the controller is to record of its recovery scan.
+    /// Returns the writer, and what the controller is to record of its recovery scan, which began at `from_frame`.
     pub fn new(
         id: Identity,
+        from_frame: u64,
         mut found: BTreeMap<u64, Finding>,
         view: &View,
     ) -> Result<(Writer, Adopted), Failure> {
@@ -94,7 +98,8 @@ impl Writer {
         if entry.end.is_none() && end.max(entry.acknowledged) < freed {
             return Err(Failure::Ended { end });
         }
-        let Unbroken { short, extent, gone } = Unbroken::find(&id, &mut found, view);
+        let first_frame = first_frame.max(from_frame);
+        let Unbroken { short, extent, gone } = Unbroken::find(&id, first_frame, &mut found, view);
         let held = |frame| found.get(&frame).map_or(0, |finding| (finding.len / id.token_bytes) as u64);
         let is_final = |frame| {
             found.get(&frame).is_none_or(|finding| {
@@ -359,11 +364,11 @@ impl Writer {
             self.sealed.pop_front();
             self.checked = tokens.end;
         }
-        for frame in self.adopting.iter().copied().take(FETCHES_IN_FLIGHT).collect::<Vec<_>>() {
+        for frame in self.next_to_adopt() {
             if let Some(bytes) = self.contents(agent, frame) {
                 let first = self.id.tokens(frame).start;
                 if first > self.claim.extent {
-                    self.released.keep_stray(first, bytes.bytes.clone());
+                    self.released.keep_stray(first, bytes.clone());
                 }
                 self.put(&agent.resolved, frame, self.id.draft(bytes));
                 self.adopting.remove(&frame);
@@ -404,6 +409,12 @@ impl Writer {
         if self.replicated < freed.min(self.cursor) { Err(Failure::Ended { end }) } else { Ok(()) }
     }
 
+    fn next_to_adopt(&self) -> Vec<u64> {
+        let block = self.adopting.first().map_or(0, |frame| self.found[frame].len);
+        let count = (ADOPTION_BYTES / block.max(1)).clamp(FETCHES_IN_FLIGHT, MAX_FETCHES);
+        self.adopting.iter().copied().take(count).collect()
+    }
+
     /// Returns false if it must wait for a found block's bytes.
     fn write(&mut self, agent: &mut Agent, frame: u64, draft: &Draft) -> Result<bool, Failure> {
         if !self.found.contains_key(&frame) {
@@ -411,8 +422,10 @@ impl Writer {
             return Ok(true);
         }
         // Checksums would not do, since other bytes with the same checksum are easy to make.
-        let Some(theirs) = self.contents(agent, frame) else { return Ok(false) };
-        let (first, ours, len) = (self.id.tokens(frame).start, &draft.content, theirs.len());
+        let (first, len) = (self.id.tokens(frame).start, self.found[&frame].len);
+        let kept = self.released.stray(first).filter(|stray| stray.len() == len).cloned();
+        let Some(theirs) = kept.or_else(|| self.contents(agent, frame)) else { return Ok(false) };
+        let (ours, len) = (&draft.content, theirs.len());
         let skipped = self.begun.saturating_sub(first) as usize * self.id.token_bytes;
         let shared = ours.len().min(len - skipped);
         let agrees = theirs.bytes[skipped..][..shared] == ours.bytes[..shared];

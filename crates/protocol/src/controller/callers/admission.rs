@@ -71,6 +71,7 @@ fn sources_bytes(view: &View) -> usize {
     view.sources.iter().map(SourceEntry::max_bytes).sum::<usize>()
         + view.turns.count() * Turns::SLICE_BYTES
         + encoded_bytes(&view.losses.given_up)
+        + encoded_bytes(&view.ends.resumptions)
 }
 
 /// By how many bytes that record may grow.

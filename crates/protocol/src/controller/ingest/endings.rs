@@ -8,6 +8,7 @@ use super::Ingest;
 use crate::Time;
 use crate::controller::Pending;
 use crate::controller::deadlines::Cause;
+use crate::controller::losses::ends::{known_tokens, resumption};
 use crate::controller::observed::Observed;
 use crate::controller::requests::{Outcome, wait_for};
 use crate::machine::ms;
@@ -120,13 +121,31 @@ impl Ingest {
         // Outputs of these tokens may have been delivered, so they must not be given other bytes.
         let (run, view) = (seen.current(Some(run))?, seen.view());
         let acknowledged = seen.acknowledged(run, source);
+        let refuse = |acknowledged| match view.losses.give_up_after {
+            Some(_) => Ok(None),
+            None => Err(RequestError::InputLost { acknowledged, extent }),
+        };
         let frame = frame_of(&run.graph, view.sources[source].input, extent);
+        // A scan that ended before its first gap was given up would have the caller begin too early.
+        if !found.strays.is_empty() && view.losses.is_given_up(source, frame) {
+            return Ok(Some(false));
+        }
         if extent < acknowledged {
             return match dispensable_frames(&run.graph, view, source)(frame) {
                 true => Ok(Some(false)),
-                false if view.losses.give_up_after.is_some() => Ok(None),
-                false => Err(RequestError::InputLost { acknowledged, extent }),
+                false => refuse(acknowledged),
             };
+        }
+        if let Some(resumption) = resumption(seen, source, adoption).filter(|it| it.follows_a_loss) {
+            let known = known_tokens(seen, source);
+            if resumption.from < known {
+                return refuse(known);
+            }
+            if view.ends.awaiting_waiver().any(|it| it == source)
+                || !seen.clients_have_reported_since(*since.get_or_insert(seen.now))
+            {
+                return Ok(None);
+            }
         }
         Ok(if is_first {
             Some(true)

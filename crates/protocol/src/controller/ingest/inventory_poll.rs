@@ -14,14 +14,15 @@ use retune_graph::Rectangle;
 use super::Ingest;
 use crate::controller::Pending;
 use crate::controller::deadlines::Cause;
+use crate::controller::losses::ends::{known_tokens, withheld};
 use crate::controller::observed::Observed;
 use crate::controller::requests::{Outcome, wait_for};
 use crate::machine::ms;
 use crate::model::block::SourceId;
 use crate::model::coverage::Coverage;
-use crate::model::frames::{input_shape, is_region_covered};
+use crate::model::frames::{frame_tokens, frames_name, input_shape, is_region_covered};
 use crate::model::resolved_view::ResolvedRun;
-use crate::model::view::{Adopted, View};
+use crate::model::view::{Adopted, Standing, View};
 use crate::settings::{RETRY_INTERVAL, heartbeat_interval};
 use crate::wire::inventory_poll::{Answer, Question};
 use crate::wire::request::{Reply, RequestError};
@@ -61,25 +62,48 @@ pub struct InventoryPoll {
 
 /// The tokens of each source that nodes have shown.
 #[derive(Default)]
-pub(super) struct Stretches(BTreeMap<SourceId, Vec<Range<u64>>>);
+pub(super) struct Stretches {
+    shown: BTreeMap<SourceId, Vec<Range<u64>>>,
+    /// Those that were given up. They are no gap, but no sign either that their source got so far.
+    given_up: BTreeMap<SourceId, Vec<Range<u64>>>,
+}
 
 impl Stretches {
+    pub fn new(seen: Observed) -> Stretches {
+        let (view, mut stretches) = (seen.view(), Stretches::default());
+        for (source, frames) in view.losses.given_up.iter().flat_map(|loss| loss.blocks.stretches()) {
+            let tokens = frames_name(&seen.running().graph, &view.sources[source], frames).tokens;
+            stretches.given_up.entry(source).or_default().push(tokens);
+        }
+        stretches
+    }
+
     pub fn add(&mut self, stretches: Vec<(SourceId, Range<u64>)>) {
         for (source, tokens) in stretches {
-            self.0.entry(source).or_default().push(tokens);
+            self.shown.entry(source).or_default().push(tokens);
         }
     }
 
     /// The token after the last that any node has shown, or `least` if that is later.
     fn reach(&self, source: SourceId, least: u64) -> u64 {
-        self.0.get(&source).into_iter().flatten().fold(least, |end, it| end.max(it.end))
+        self.shown.get(&source).into_iter().flatten().fold(least, |end, it| end.max(it.end))
     }
 
     /// The first token from `from` on that no node has shown.
     pub fn first_gap(&self, source: SourceId, from: u64) -> u64 {
-        let mut stretches = Vec::from_iter(self.0.get(&source).into_iter().flatten());
-        stretches.sort_by_key(|tokens| tokens.start);
-        stretches.iter().fold(from, |end, it| if it.start <= end { end.max(it.end) } else { end })
+        let all = [(&self.shown, true), (&self.given_up, false)].into_iter().flat_map(|(all, is_shown)| {
+            all.get(&source).into_iter().flatten().map(move |tokens| (tokens, is_shown))
+        });
+        let mut stretches = Vec::from_iter(all);
+        stretches.sort_by_key(|(tokens, _)| tokens.start);
+        let (mut unbroken, mut end) = (from, from);
+        for (tokens, is_shown) in stretches {
+            if tokens.start <= unbroken {
+                unbroken = unbroken.max(tokens.end);
+                end = if is_shown { end.max(tokens.end) } else { end };
+            }
+        }
+        end
     }
 }
 
@@ -203,10 +227,20 @@ impl Ingest {
         if knows_all_input(seen, run) {
             return Some(seen.acknowledged_inputs(run));
         }
+        // Until that is given up, the first gap may be a lost block.
+        withheld(seen).next().is_none().then_some(())?;
         self.want_inventory_poll(seen, since);
-        let (run, inventory_poll) =
-            (seen.running(), self.inventory_poll(seen, since).filter(|it| it.is_conclusive())?);
-        Some(seen.input_tokens(run, |source| inventory_poll.extent(source, seen.acknowledged(run, source))))
+        // Until the blocks of nodes that are written off have been copied again, no other node can be spared.
+        let roster = &seen.view().roster;
+        let has_single_copies = roster.in_doubt().any(|node| roster[node].standing >= Standing::WrittenOff);
+        let is_enough = |it: &&InventoryPoll| {
+            if has_single_copies { it.coverage.has_heard_all() } else { it.is_conclusive() }
+        };
+        let inventory_poll = self.inventory_poll(seen, since).filter(is_enough)?;
+        Some(seen.input_tokens(run, |source| {
+            let known = known_tokens(seen, source);
+            inventory_poll.extent(source, known).max(given_up_beyond(seen, source, known))
+        }))
     }
 
     /// Answers [`Request::Stored`](crate::wire::request::Request::Stored).
@@ -265,6 +299,10 @@ impl Ingest {
         if seen.now < since + INVENTORY_POLL_TIMEOUT {
             return Ok(());
         }
+        if withheld(seen).next().is_some() {
+            let why = "it is not known how much input was acknowledged, since a source has gone and two disks are lost";
+            return Err(format!("{why}; bring one back, or go on without them with `retune give-up`").into());
+        }
         let missing = self.inventory_polls.newest.iter().flat_map(|it| it.coverage.missing());
         let silent = Some(seen.names(missing)).filter(|names| !names.is_empty());
         Err(format!(
@@ -292,7 +330,9 @@ impl Ingest {
             claims: claims.collect(),
             ..plain_question(seen)
         };
-        self.inventory_polls.newest = Some(InventoryPoll::new(question, seen.view()));
+        let (held, replicated) = (Stretches::new(seen), Stretches::new(seen));
+        self.inventory_polls.newest =
+            Some(InventoryPoll { held, replicated, ..InventoryPoll::new(question, seen.view()) });
     }
 
     /// Begins an inventory poll if one is wanted, and the last has had its answers.
@@ -332,7 +372,7 @@ impl Ingest {
     /// The same for the question about [silent sources](super::silence).
     pub fn question_about_silences(&mut self, seen: Observed) -> Option<(Question, Vec<Link>)> {
         let poll = self.inventory_polls.newest.as_ref().map(|it| it.question.began);
-        let question = self.silences.due_question(seen, poll)?;
+        let question = self.silences.due_question(seen, poll, self.supply.doubted(seen.now))?;
         let links = seen.view().roster.iter().filter_map(|(node, _)| seen.membership.detector().link(node));
         Some((question, links.collect()))
     }
@@ -365,6 +405,16 @@ pub(super) fn plain_question(seen: Observed) -> Question {
     }
 }
 
+/// The end of the frames that were given up beyond the one that `known` reaches into, or zero. A reader may have had
+/// their outputs, although their source's successor has yet to pass them.
+fn given_up_beyond(seen: Observed, source: SourceId, known: u64) -> u64 {
+    let (view, graph) = (seen.view(), &seen.running().graph);
+    let stretches = view.losses.given_up.iter().flat_map(|loss| loss.blocks.stretches());
+    let ends = stretches.filter(|(other, _)| *other == source).map(|(_, frames)| frames.end);
+    let last = ends.max().map(|end| frame_tokens(graph, view.sources[source].input, end - 1));
+    last.filter(|tokens| tokens.start >= known).map_or(0, |tokens| tokens.end)
+}
+
 /// Whether no source has been opened yet, or all have got to the end.
 fn knows_all_input(seen: Observed, run: &ResolvedRun) -> bool {
     seen.view().sources.is_empty() || seen.acknowledged_inputs(run) == run.bounds.ends
@@ -375,7 +425,7 @@ mod tests {
     use retune_graph::Position;
 
     use super::*;
-    use crate::model::view::{Doubt, Member, Profile, Roster, RunId, Standing, State};
+    use crate::model::view::{Doubt, Member, Profile, Roster, RunId, State};
 
     const DOUBT: Option<Doubt> =
         Some(Doubt { version: ViewVersion(2), limit: Position(100), has_restarted: true });
@@ -433,6 +483,14 @@ mod tests {
         assert_eq!(confirms(&roster, &[], &[(0, true), (1, false)]), Some(false));
         (roster.0[3].doubt, roster.0[3].state) = (DOUBT, State::Down);
         assert_eq!(confirms(&roster, &[3], &[(0, false)]), Some(false));
+    }
+
+    #[test]
+    fn a_poll_passes_over_what_was_given_up_but_does_not_count_it() {
+        let mut stretches =
+            Stretches { given_up: [(0, vec![10..20, 30..40])].into(), ..Stretches::default() };
+        stretches.add(vec![(0, 0..10), (0, 20..30), (0, 50..60)]);
+        assert_eq!(stretches.first_gap(0, 5), 30);
     }
 
     #[test]

@@ -1,7 +1,8 @@
 //! Finds the acknowledgements that a silent source has not told this leader of.
 //!
 //! A source gets its acknowledgements from the nodes, and may die before a leader has heard of the last. The output of
-//! that input can depend on the marks, so the nodes are asked for as long as an unfinished source is silent.
+//! that input can depend on the marks, so the nodes are asked for as long as an unfinished source is silent. One that a
+//! supplier could replace is asked about sooner and more often, since it is not fenced while its blocks still arrive.
 //!
 //! The question is that of an [inventory poll](crate::wire::inventory_poll). But only what the answers show is used,
 //! never what they lack, so a round need not be conclusive. It therefore neither delays nor replaces a request's poll.
@@ -12,6 +13,7 @@ use std::time::Duration;
 use retune_compiler::NodeId;
 
 use super::inventory_poll::{Stretches, plain_question};
+use super::supply::PATIENCE;
 use crate::Time;
 use crate::controller::observed::Observed;
 use crate::machine::ms;
@@ -28,6 +30,8 @@ pub(super) struct Silences {
     /// When the leader began to listen, and when each source was last heard or opened.
     began: Time,
     heard: BTreeMap<SourceId, Time>,
+    /// Those that are about to be replaced for their silence.
+    doubted: BTreeSet<SourceId>,
     /// The name of the last round, which is about when it began.
     round: Option<Time>,
     answered: BTreeSet<NodeId>,
@@ -50,7 +54,7 @@ impl Silences {
         seen.view().sources.iter().enumerate().filter_map(move |(source, entry)| {
             let run = seen.log.draft.run.as_ref()?;
             let silence = seen.now.saturating_sub(*self.heard.get(&source).unwrap_or(&self.began));
-            let is_silent = silence >= CONTACT_TIMEOUT
+            let is_silent = (silence >= CONTACT_TIMEOUT || self.doubted.contains(&source))
                 && entry.end.is_none()
                 && seen.acknowledged(run, source) < run.bounds.ends[entry.input];
             is_silent.then_some((source, silence))
@@ -58,9 +62,18 @@ impl Silences {
     }
 
     /// Begins a round if one is due, and returns what to ask every node. `poll` is when the newest inventory poll began.
-    pub fn due_question(&mut self, seen: Observed, poll: Option<Time>) -> Option<Question> {
+    pub fn due_question(
+        &mut self,
+        seen: Observed,
+        poll: Option<Time>,
+        doubted: BTreeSet<SourceId>,
+    ) -> Option<Question> {
+        self.doubted = doubted;
         let shortest = self.silent(seen).map(|(_, silence)| silence).min()?;
-        let interval = (shortest / 4).clamp(CONTACT_TIMEOUT, MAX_INTERVAL);
+        let interval = match self.doubted.is_empty() {
+            true => (shortest / 4).clamp(CONTACT_TIMEOUT, MAX_INTERVAL),
+            false => PATIENCE / 2,
+        };
         // An answer names its question by this time. No poll may count ours, since it may have asked for more, and no
         // later poll can begin in the past.
         let began = seen.now - Duration::from_nanos(1);
@@ -69,7 +82,7 @@ impl Silences {
         }
         let question = Question { began, ..plain_question(seen) };
         (question.version <= seen.log.committed.version()).then(|| {
-            (self.round, self.replicated) = (Some(began), Stretches::default());
+            (self.round, self.replicated) = (Some(began), Stretches::new(seen));
             self.answered.clear();
             question
         })

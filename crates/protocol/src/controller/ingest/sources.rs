@@ -14,7 +14,7 @@ use crate::wire::request::{Request, RequestError};
 use crate::wire::status::describe_part;
 
 /// How far a source may be ahead of the nodes' last reports, and still be believed at once.
-const UNREPORTED_FRAMES: u64 = 2 * MAX_UNSEEN_FRAMES;
+pub const UNREPORTED_FRAMES: u64 = 2 * MAX_UNSEEN_FRAMES;
 
 /// Refuses a rectangle that is no part of an input.
 pub fn check_part(graph: &Graph, input: usize, range: &Rectangle) -> Result<(), RequestError> {

@@ -3,24 +3,26 @@
 //! Once more nodes are in doubt than can be spared, or a copy cannot be read, the view lists them as *suspects*. The
 //! nodes are then [surveyed](crate::wire::survey) again and again. What two surveys in a row have not found is *missing*,
 //! and `status` says so. It may still come back with a node, until it is [given up](crate::model::view::Losses).
-//! `steps/membership.rs` writes those decisions into the view.
+//! [`ends`] is about the tokens of which no leader has heard. `steps/membership.rs` writes those decisions into the view.
 
+pub mod ends;
 mod survey;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use retune_compiler::NodeId;
 use retune_graph::Position;
 
-use self::survey::{Findings, Survey};
+use self::ends::{SentTokens, has_gone, known_tokens, withheld};
+use self::survey::{Findings, Survey, has_snapshot};
+use crate::controller::ingest::sources::UNREPORTED_FRAMES;
 use crate::controller::observed::Observed;
+use crate::machine::ms;
 use crate::model::block::SourceId;
-use crate::model::deals::DealLog;
 use crate::model::frames::{first_frame_needed, frame_tokens};
-use crate::model::view::{Blocks, Loss, Member, Standing};
+use crate::model::view::{Blocks, Loss, Member, Standing, Waiver};
 use crate::settings::RETRY_INTERVAL;
-use crate::wire::report::ClientReport;
-use crate::wire::status::{LossStatus, Missing};
+use crate::wire::status::{LossStatus, Missing, SourceEnd};
 use crate::wire::survey::{Answer, Question};
 use crate::{Link, Time};
 
@@ -28,9 +30,8 @@ use crate::{Link, Time};
 const SURVEY_TIME_PARTS: u32 = 5;
 /// The names of the suspects may take this much of the view. Any further ones go unnamed.
 const MAX_SUSPECTS_BYTES: usize = 1024;
-/// How far a source that has gone is taken to have got beyond its last known block, if every frame from there on goes
-/// to a lost node, as they all do in a small ring.
-const MAX_UNREPORTED_FRAMES: usize = 256;
+/// A new leader gives nothing up for this long while a reader has yet to say how far it has got.
+const RECONNECT_GRACE: Time = ms(3000);
 
 /// What this leader has found out about lost input.
 #[derive(Default)]
@@ -44,6 +45,10 @@ pub struct LossWatch {
     /// Those of the last survey, and those on which the last two agree.
     latest: Option<Findings>,
     confirmed: Findings,
+    grace_ends: Time,
+    /// The frame after the last that a connected reader had output of, when input was last given up.
+    read_until: u64,
+    pub sent: SentTokens,
 }
 
 fn has_unreadable_copies(seen: Observed, node: NodeId) -> bool {
@@ -70,6 +75,7 @@ impl LossWatch {
         // A gap may be a block that was stored out of order. It shows as missing only once those before it are stored.
         let is_settled = self.confirmed.roster == roster.changed
             && self.confirmed.gaps.is_empty()
+            && view.ends.unproven.values().all(|end| end.waiver == Waiver::Needless)
             && self.latest.as_ref().is_some_and(|it| it.is_clear() && it.began >= self.since);
         let mut names = if is_settled && !may_have_lost { Vec::new() } else { view.losses.suspects.clone() };
         for (&node, &since) in suspects.filter(|_| may_have_lost) {
@@ -85,7 +91,7 @@ impl LossWatch {
 
     /// A new leader gives missing input its full time.
     pub fn of_new_leader(now: Time) -> LossWatch {
-        LossWatch { since: now, ..LossWatch::default() }
+        LossWatch { since: now, grace_ends: now + RECONNECT_GRACE, ..LossWatch::default() }
     }
 
     /// Carries the surveys on. Returns the question, and the links of the nodes to send it to now.
@@ -119,9 +125,14 @@ impl LossWatch {
         self.survey.iter_mut().for_each(|survey| survey.hear(node, answer.clone()));
     }
 
-    /// Whether two surveys agree that began at `since` or later, under the present roster.
+    /// Whether two surveys agree that began at `since` or later, under the present roster, and with all that readers have told.
     pub fn is_informed_since(&self, seen: Observed, since: Time) -> bool {
-        self.confirmed.roster == seen.view().roster.changed && self.confirmed.began >= since
+        let are_readers_heard = || seen.view().subscriptions.iter().all(|it| seen.consumer_of(it).is_some());
+        let is_surveyed = |(source, &known)| !has_gone(seen, source) || known_tokens(seen, source) <= known;
+        self.confirmed.roster == seen.view().roster.changed
+            && self.confirmed.began >= since
+            && (seen.now >= self.grace_ends || are_readers_heard())
+            && self.confirmed.known.iter().enumerate().all(is_surveyed)
     }
 
     /// The missing blocks from `first_frame` on.
@@ -133,16 +144,15 @@ impl LossWatch {
     }
 
     fn lacks_snapshot(&self, seen: Observed) -> bool {
-        let (view, floor) = (seen.view(), seen.view().marks.floor);
-        let has_it =
-            |node| seen.report(node).is_some_and(|report| report.snapshots.iter().any(|&at| at >= floor));
-        self.confirmed.lacks_snapshot && !view.losses.restarts_at(floor) && !view.roster.alive().any(has_it)
+        self.confirmed.lacks_snapshot && !has_snapshot(seen)
     }
 
     /// Whether some output needs what is missing. Input that is kept only for dumps never has to be given up.
     fn holds_up_output(&self, seen: Observed) -> bool {
         let needed = first_frame_needed(&seen.running().graph, seen.view().marks.floor);
-        self.missing_from(seen, needed).next().is_some() || self.lacks_snapshot(seen)
+        self.missing_from(seen, needed).next().is_some()
+            || self.lacks_snapshot(seen)
+            || withheld(seen).next().is_some()
     }
 
     /// Whether the run has waited for lost input for as long as it was told to.
@@ -154,19 +164,20 @@ impl LossWatch {
                 && !view.can_spare(view.roster.in_doubt())
         };
         view.losses.give_up_after.is_some_and(|wait| seen.now >= self.since + wait)
-            && self.is_informed_since(seen, self.since)
             && (self.holds_up_output(seen) || holds_up_a_source())
+            && self.is_informed_since(seen, self.since)
     }
 
     /// What is to be given up now, if anything.
-    pub fn loss(&self, seen: Observed, deals: &DealLog) -> Option<Loss> {
+    pub fn loss(&self, seen: Observed) -> Option<Loss> {
         let (view, graph) = (seen.view(), &seen.running().graph);
         let (floor, needed) = (view.marks.floor, first_frame_needed(graph, view.marks.floor));
         // After a power cut that one machine does not survive, all are in doubt, but the others still have everything.
         let down = view.roster.in_doubt().filter(|&node| !view.roster.is_alive(node));
-        let has_lost_a_pair = !self.confirmed.missing.is_empty() || !view.can_spare(down);
+        let has_lost_a_pair =
+            !self.confirmed.missing.is_empty() || !view.can_spare(down) || withheld(seen).next().is_some();
         let unknown = (0..self.confirmed.reach.len()).flat_map(|source| {
-            let frames = self.possibly_acknowledged(seen, deals, source, has_lost_a_pair);
+            let frames = self.possibly_acknowledged(seen, source, has_lost_a_pair);
             frames.into_iter().map(move |frame| (source, frame))
         });
         let unknown =
@@ -186,44 +197,23 @@ impl LossWatch {
         })
     }
 
-    /// The frames that a source which has gone may have had acknowledged by the lost nodes, without saying so. Their
-    /// outputs may have been read, so its successor must not give them other samples. Unless a pair is lost, they are
-    /// only those that the last recovery scan found.
-    fn possibly_acknowledged(
-        &self,
-        seen: Observed,
-        deals: &DealLog,
-        source: SourceId,
-        has_lost_a_pair: bool,
-    ) -> Vec<u64> {
-        let (run, view) = (seen.running(), seen.view());
-        let (entry, reach) = (&view.sources[source], self.confirmed.reach[source]);
-        let is_heard = seen.clients().any(|it| matches!(it, ClientReport::Source(it) if it.source == source));
-        if (is_heard && entry.is_decided()) || entry.end.is_some() || entry.adoptions.latest().is_none() {
+    /// The frames that a source which has gone is known to have sent, and that no node has. They may have been acknowledged
+    /// and read. Unless a pair is lost, they are only those that the last recovery scan found.
+    fn possibly_acknowledged(&self, seen: Observed, source: SourceId, has_lost_a_pair: bool) -> Vec<u64> {
+        let (run, entry) = (seen.running(), &seen.view().sources[source]);
+        if !has_gone(seen, source) {
             return Vec::new();
         }
+        let tokens = |frame: u64| frame_tokens(&run.graph, entry.input, frame);
+        let was_found = |frame| entry.adoptions.found_until(tokens(frame).start) > tokens(frame).start;
         let gaps = self.confirmed.gaps.blocks().filter(|&(other, _)| other == source).map(|(_, frame)| frame);
-        let has_come_to_rest = entry.acknowledged >= seen.acknowledged(run, source)
-            && self.confirmed.reach.iter().all(|&other| other <= reach);
-        // Nothing shows how far it got beyond its last block, but that must have been with the nodes that are gone.
-        let went_to_a_lost_node = |&frame: &u64| {
-            let Some(runners) = deals.holders(frame).filter(|_| !has_come_to_rest) else { return false };
-            let by_the_ring = view.placements.dealt_to(frame).filter(|_| runners.is_empty());
-            let mut holders = runners.iter().copied().take(2).chain(by_the_ring);
-            holders.any(|node| view.roster.get(node).is_some_and(|member| member.doubt.is_some()))
-        };
-        let is_in_stream = |&frame: &u64| {
-            let tokens = frame_tokens(&run.graph, entry.input, frame);
-            !tokens.is_empty() && tokens.start < run.bounds.ends[entry.input]
-        };
-        let tail = (reach..).take(MAX_UNREPORTED_FRAMES).take_while(went_to_a_lost_node);
-        let start = |frame: u64| frame_tokens(&run.graph, entry.input, frame).start;
-        let scanned = (reach..).take_while(|&frame| start(frame) < entry.adoptions.reach());
-        let was_found = |&frame: &u64| entry.adoptions.found_until(start(frame)) > start(frame);
-        let gaps = Vec::from_iter(gaps);
-        let found = gaps.iter().copied().chain(scanned).filter(was_found);
-        let guessed = gaps.iter().copied().chain(tail).filter(|_| has_lost_a_pair);
-        BTreeSet::from_iter(found.chain(guessed).filter(is_in_stream)).into_iter().collect()
+        let scanned =
+            (self.confirmed.reach[source]..).take_while(|&it| tokens(it).start < entry.adoptions.reach());
+        let frames =
+            gaps.filter(|&it| has_lost_a_pair || was_found(it)).chain(scanned.filter(|&it| was_found(it)));
+        frames
+            .filter(|&it| !tokens(it).is_empty() && tokens(it).start < run.bounds.ends[entry.input])
+            .collect()
     }
 
     /// For `status`.
@@ -232,25 +222,62 @@ impl LossWatch {
         let blocks = Blocks::from_iter(self.missing_from(seen, view.marks.first_frame));
         let (lacks_snapshot, holds_up_output) = (self.lacks_snapshot(seen), self.holds_up_output(seen));
         let left = view.losses.give_up_after.map(|wait| (self.since + wait).saturating_sub(seen.now));
-        (lacks_snapshot || !blocks.is_empty()).then(|| Missing {
+        let unproven = withheld(seen).map(|it| SourceEnd::of(&seen.log.draft, it, known_tokens(seen, it)));
+        let unproven = Vec::from_iter(unproven);
+        (lacks_snapshot || !blocks.is_empty() || !unproven.is_empty()).then(|| Missing {
             nodes: view.losses.suspects.clone(),
             input: LossStatus::input_of(&seen.log.draft, &blocks),
             snapshot: lacks_snapshot.then_some(view.marks.floor.0),
+            unproven,
             holds_up_output,
             give_up_in_seconds: left.filter(|_| holds_up_output).map(|left| left.as_secs_f64()),
         })
     }
+
+    /// Call as input is given up. Nodes that are lost may have fed a reader from blocks that no other node has seen.
+    pub fn note_readers(&mut self, seen: Observed) {
+        let (run, readers) =
+            (seen.running(), seen.connected_consumers().filter(|(it, _)| it.delivered > it.start));
+        let frames = readers
+            .map(|(it, stream)| run.graph.position_of(stream, it.delivered - 1).0 / run.graph.frame + 1);
+        let credible = seen.newest_frame(run) + UNREPORTED_FRAMES;
+        self.read_until = frames.filter(|&frames| frames <= credible).fold(self.read_until, u64::max);
+    }
+
+    /// How far tasks can have got with the real samples of the losses that are still open, once every live node has said.
+    pub fn exposed_until(&self, seen: Observed) -> Option<Position> {
+        let view = seen.view();
+        let open = view.losses.given_up.iter().filter(|loss| loss.exposed_until.is_none());
+        let version = open.clone().next_back()?.version.max(view.roster.changed);
+        let frame = seen.running().graph.frame;
+        let mut frames =
+            open.map(|loss| loss.blocks.span().end.max(loss.floor.0 / frame + 1)).max()?.max(self.read_until);
+        for node in view.roster.alive() {
+            frames = frames.max(seen.report(node).filter(|report| report.version >= version)?.exposed_until);
+        }
+        Some(Position(frames.saturating_mul(frame)))
+    }
 }
 
-/// How far tasks can have got with the real samples of the losses that are still open, once every live node has said.
-pub fn exposed_until(seen: Observed) -> Option<Position> {
-    let view = seen.view();
-    let open = view.losses.given_up.iter().filter(|loss| loss.exposed_until.is_none());
-    let version = open.clone().next_back()?.version.max(view.roster.changed);
-    let frame = seen.running().graph.frame;
-    let mut frames = open.map(|loss| loss.blocks.span().end.max(loss.floor.0 / frame + 1)).max()?;
-    for node in view.roster.alive() {
-        frames = frames.max(seen.report(node).filter(|report| report.version >= version)?.exposed_until);
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::controller::observed::Scene;
+    use crate::fixture::{FRAME, view_with_sources};
+    use crate::model::view::Adopted;
+    use crate::{Incarnation, ViewVersion};
+
+    #[test]
+    fn frames_that_only_an_adoption_tells_of_are_given_up() {
+        let mut view = view_with_sources(1, 100);
+        let found = Adopted {
+            from: 0,
+            extent: 2 * FRAME,
+            strays: Vec::from_iter(std::iter::once(4 * FRAME..5 * FRAME)),
+        };
+        view.sources.edit(ViewVersion(1))[0].adoptions.push(Incarnation(2), found);
+        let nothing = Findings { reach: vec![0], ..Findings::default() };
+        let loss = LossWatch { confirmed: nothing, ..LossWatch::default() }.loss(Scene::new(view).seen());
+        assert!(loss.unwrap().blocks.stretches().eq([(0, 0..2), (0, 4..5)]));
     }
-    Some(Position(frames.saturating_mul(frame)))
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use retune_compiler::NodeId;
 
+use super::ends::known_tokens;
 use crate::controller::observed::Observed;
 use crate::model::block::SourceId;
 use crate::model::frames::{frame_of, frame_tokens};
@@ -39,7 +40,11 @@ pub(super) struct Findings {
     /// Later blocks that others follow. If their source has gone, it may never have told of their acknowledgement.
     pub gaps: Blocks,
     pub reach: Vec<u64>,
+    /// For each source, the tokens that were looked for.
+    pub known: Vec<u64>,
+    /// Both are false while some node has yet to say.
     pub lacks_snapshot: bool,
+    pub has_snapshot: bool,
 }
 
 impl Findings {
@@ -58,14 +63,14 @@ impl Findings {
     }
 
     pub fn is_clear(&self) -> bool {
-        self.missing.is_empty() && !self.lacks_snapshot
+        self.missing.is_empty() && self.has_snapshot
     }
 }
 
 impl Survey {
     pub fn new(seen: Observed, run: &ResolvedRun) -> Survey {
         let view = seen.view();
-        let known = Vec::from_iter((0..view.sources.len()).map(|source| seen.acknowledged(run, source)));
+        let known = Vec::from_iter((0..view.sources.len()).map(|source| known_tokens(seen, source)));
         let reach = Vec::from_iter(view.sources.iter().zip(&known).map(|(entry, known)| {
             known.checked_sub(1).map_or(0, |last| frame_of(&run.graph, entry.input, last) + 1)
         }));
@@ -144,9 +149,19 @@ impl Survey {
             missing: self.missing.iter().copied().collect(),
             gaps: gaps.collect(),
             reach: self.reach.clone(),
+            known: self.question.known.clone(),
             lacks_snapshot: lacks_snapshot(seen, run),
+            has_snapshot: run.snapshot.is_empty() || has_snapshot(seen),
         })
     }
+}
+
+/// Whether the state at the floor is zeros, or a live node says that it has a snapshot there or later.
+pub(super) fn has_snapshot(seen: Observed) -> bool {
+    let (view, floor) = (seen.view(), seen.view().marks.floor);
+    let has_it =
+        |node| seen.report(node).is_some_and(|report| report.snapshots.iter().any(|&at| at >= floor));
+    view.losses.restarts_at(floor) || view.roster.alive().any(has_it)
 }
 
 /// Whether every live node has reported under the present roster, and none has the snapshot at the floor.

@@ -45,7 +45,7 @@ impl LinkTests {
         let is_due =
             |node: &NodeId| self.tested.get(node).is_none_or(|&(when, rest)| seen.now >= when + rest);
         let mut nodes = Vec::from_iter(waiters.keys().copied().filter(is_due));
-        nodes.retain(|&node| tuner.slowness(node).is_none_or(|it| !it.cause.is_processor()));
+        nodes.retain(|&node| tuner.slowness(node).is_none_or(|it| it.cause.allows_link_test()));
         nodes.sort_by_key(|node| Reverse(waiters[node]));
         nodes.truncate(MAX_NODES);
         for &node in &nodes {

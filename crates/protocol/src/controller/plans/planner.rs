@@ -45,6 +45,8 @@ pub(in crate::controller) struct Planner {
     /// The same for the nodes of the present plan, once any work has been timed.
     pub measured_basis: Option<Machines>,
     pub stopwatch: Option<Stopwatch>,
+    /// Whether nodes have come since the present plan was made, and all of them are named as slow.
+    pub are_newcomers_slow: bool,
 }
 
 /// A plan that has passed every check. [`Planner::approve`] makes it, and nothing else can be proposed.
@@ -490,13 +492,14 @@ impl Planner {
         storable(same.filter(fits).map_or_else(other, Ok))
     }
 
-    /// The present plan, if that makes as good use of new nodes as a switch would.
+    /// The present plan, if that makes as good use of new nodes as a switch would. Slow ones have mostly just been
+    /// relieved of their shards, so it is for the tuner to give them any.
     fn unless_needless(&self, new: Proposal) -> Proposal {
         let kept = self.present_plan().and_then(|plan| Proposal::of(plan.clone(), &self.machines).ok());
         // A plan that was made for one or two nodes leaves little to fall back on.
         let is_enough =
             |kept: &Proposal| self.nodes.len() > 3 && kept.prediction.rate * NEEDLESS >= new.prediction.rate;
-        kept.filter(is_enough).unwrap_or(new)
+        kept.filter(|kept| self.are_newcomers_slow || is_enough(kept)).unwrap_or(new)
     }
 
     /// A leaner plan if `new` does not fit beside the present one, and the structure is ours to choose.

@@ -61,6 +61,7 @@ pub fn first_planner(view: View, run: ResolvedRun, nodes: Vec<NodeId>) -> Planne
         machines,
         measured_basis: None,
         stopwatch: None,
+        are_newcomers_slow: false,
     }
 }
 
@@ -117,9 +118,15 @@ impl Switcher {
             measured,
             measured_basis: self.has_timings().then(|| self.measured_machines(seen, &view.plans.basis)),
             stopwatch: self.stopwatch,
+            are_newcomers_slow: self.are_newcomers_slow(&view.plans.basis, &nodes),
             view,
             nodes,
         }
+    }
+
+    fn are_newcomers_slow(&self, basis: &[NodeId], nodes: &[NodeId]) -> bool {
+        let mut newcomers = nodes.iter().filter(|node| basis.binary_search(node).is_err()).peekable();
+        newcomers.peek().is_some() && newcomers.all(|&node| self.blame(node).is_some())
     }
 
     pub fn set_stopwatch(&mut self, stopwatch: Stopwatch) {
@@ -176,9 +183,7 @@ impl Switcher {
             (true, true) if self.crawlers.is_return_due(view) => "a node no longer crawls".to_owned(),
             (true, true) => return,
             (true, false) if seen.now < self.switched + JOIN_TIMEOUT => return,
-            (true, false)
-                if nodes.iter().all(|&it| basis.binary_search(&it).is_ok() || self.blame(it).is_some()) =>
-            {
+            (true, false) if self.are_newcomers_slow(basis, &nodes) => {
                 format!("{come} may be dealt input again, though still slow")
             }
             (true, false) => format!("{come} became available"),

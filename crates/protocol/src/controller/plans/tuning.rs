@@ -172,7 +172,7 @@ impl Switcher {
         let cut = view.plans.log.last().map_or(0, |entry| entry.cut.0);
         let wanted = seen.consumers().any(|(consumer, _)| consumer.waiting.is_some());
         let (planner, keeps_slow_nodes) = (self.planner(seen, nodes.clone()), self.keeps_slow_nodes);
-        // Only the rescue from a slow node cannot wait, and that asks for no obstacle.
+        // Only the giving up of a slow node cannot wait, and that goes ahead whatever the obstacle.
         let is_on_probation = self.is_under_way();
         let too_early = is_on_probation.then_some("the last switch has yet to be kept or undone");
         jobs.start(Purpose::Tuning, &seen.log.draft.view, move || {

@@ -13,6 +13,7 @@ use crate::controller::ingest::disks::check_new_source;
 use crate::controller::ingest::sources::{check_gaps, check_part, credible, find_source, vouched};
 use crate::controller::ingest::successors::Successor;
 use crate::controller::log::edit;
+use crate::controller::losses::ends::resumption;
 use crate::controller::observed::observed;
 use crate::controller::requests::{Outcome, Pending, wait_for};
 use crate::limits::MAX_FILLS;
@@ -20,6 +21,7 @@ use crate::model::block::SourceId;
 use crate::model::deals::DealCursor;
 use crate::model::frames::{frame_tokens, input_shape};
 use crate::model::view::{HostId, Jury, Roster, RunId, Sender, SourceEntry, Turns, View};
+use crate::wire::bounds::encoded_bytes;
 use crate::wire::inventory_poll::Answer;
 use crate::wire::report::{ClientReport, Load};
 use crate::wire::request::{Adoption, Reply, RequestError};
@@ -48,7 +50,8 @@ impl Controller {
         }
         let source = old.map_or_else(|| self.add_source(input, range), Ok)?;
         let entry = &mut edit!(self, sources)[source];
-        (entry.incarnation, entry.last_mark, entry.is_absent) = (entry.incarnation.next(), 0, is_filler);
+        (entry.incarnation, entry.is_absent) = (entry.incarnation.next(), is_filler);
+        entry.last_mark = if entry.has_left() { SourceEntry::HAS_LEFT } else { 0 };
         entry.opener = secret.hash();
         self.follow_incarnation(source, is_renewal);
         self.ingest.opened(self.now, source);
@@ -114,13 +117,16 @@ impl Controller {
             Some(false) => return Ok(Reply::ScanAgain),
             Some(true) => {}
         }
+        let resumption = resumption(self.observed(), source, &adoption);
         let Adoption { found, write_offs, needs_jury, host, .. } = adoption;
         let jury_bytes =
             if needs_jury && self.view().sources[source].jury.is_none() { Jury::MAX_BYTES } else { 0 };
-        check_sources(self.view(), SourceEntry::adoption_bytes(&found) + jury_bytes)?;
+        let resumption_bytes = resumption.as_ref().map_or(0, encoded_bytes);
+        check_sources(self.view(), SourceEntry::adoption_bytes(&found) + jury_bytes + resumption_bytes)?;
         if write_offs.is_some() {
             self.expel_written_off();
         }
+        resumption.into_iter().for_each(|resumption| self.resume(resumption));
         if self.view().turns.has_moved(source) {
             // The frames of a sender that has only renewed its jury are where they were, and so are its successor's.
             if self.view().turns.senders(source).is_empty() {
@@ -132,7 +138,7 @@ impl Controller {
         let jury = needs_jury.then(|| Jury::appoint(&self.view().roster, source));
         let entry = &mut edit!(self, sources)[source];
         entry.adoptions.push(entry.incarnation, found);
-        entry.jury = jury;
+        (entry.jury, entry.last_mark) = (jury, 0);
         DONE
     }
 
@@ -143,7 +149,7 @@ impl Controller {
         (source, incarnation): (SourceId, Incarnation),
         acknowledged: u64,
         note: String,
-        end: bool,
+        (end, is_last): (bool, bool),
     ) -> Outcome {
         vouched(self.observed(), run, source, incarnation, acknowledged)?;
         // A late copy must not bring back an older note. The numbers of an incarnation's requests rise.
@@ -158,9 +164,14 @@ impl Controller {
         }
         let added = note.len().saturating_sub(self.view().sources[source].note.len());
         check_sources(self.view(), added)?;
+        let has_left = is_last && !self.view().is_handing_over(source);
         let entry = &mut edit!(self, sources)[source];
         (entry.acknowledged, entry.note) = (entry.acknowledged.max(acknowledged), note);
-        entry.last_mark = pending.id;
+        entry.last_mark = if has_left && acknowledged >= entry.adoptions.reach() {
+            SourceEntry::HAS_LEFT
+        } else {
+            pending.id
+        };
         entry.end = entry.end.or(end.then_some(entry.acknowledged));
         entry.is_absent &= entry.end.is_none();
         DONE
@@ -201,6 +212,9 @@ impl Controller {
         let (version, senders) =
             (self.log.next(), [sender(secret.hash(), turn.frames.start), sender(successor.secret, edge)]);
         edit!(self, turns).begin_move(version, source, senders);
+        if self.view().sources[source].has_left() {
+            edit!(self, sources)[source].last_mark = 0;
+        }
         self.set_moved_host(source, edge, successor.host);
         if let Some(pending) = self.callers.take_request(successor.request) {
             self.attempt(pending);

@@ -12,7 +12,8 @@ use crate::controller::callers::admission::{check_room_for_node, room_for_losses
 use crate::controller::deadlines::Cause;
 use crate::controller::ingest::small_hosts;
 use crate::controller::log::edit;
-use crate::controller::losses::{exposed_until, is_waited_for};
+use crate::controller::losses::ends::{waiver_after_restart, with_all_writers};
+use crate::controller::losses::is_waited_for;
 use crate::controller::membership::doubts::{
     must_confirm_rescue, narrower_doubt_limit, new_doubt, settled_doubts,
 };
@@ -25,11 +26,11 @@ use crate::controller::membership::leaving::{
 use crate::controller::observed::observed;
 use crate::controller::requests::{Outcome, Pending, wait_for};
 use crate::limits::MAX_LOSSES_BYTES;
-use crate::model::view::{Blocks, Loss, Member, Profile, Separation, Standing, State};
+use crate::model::view::{Blocks, Loss, Member, Profile, Resumption, Separation, Standing, State, Waiver};
 use crate::wire::bounds::{Checked, encoded_bytes};
 use crate::wire::report::NodeReport;
 use crate::wire::request::{Request, RequestError};
-use crate::wire::status::LossStatus;
+use crate::wire::status::{LossStatus, Resumed};
 use crate::wire::survey::Answer;
 use crate::{JoinRefusal, Link, Message, Time};
 
@@ -40,14 +41,14 @@ impl Controller {
         self
     }
 
-    /// `is_fresh` says that the process has had no view yet.
+    /// `is_fresh` says that the process has had no view yet, and `is_emptied` that its disk remembers none either.
     pub(in crate::controller) fn join(
         &mut self,
         link: Link,
         profile: Profile,
         boot: u64,
         predecessor: Option<u64>,
-        is_fresh: bool,
+        (is_fresh, is_emptied): (bool, bool),
     ) -> Option<NodeId> {
         if self.membership.needs_room(&self.view().roster, &profile)
             && let Err(error) = self.make_room_for_node(&profile)
@@ -78,6 +79,9 @@ impl Controller {
             match members.get_mut(node.0 as usize) {
                 Some(place) => *place = member,
                 None => members.push(member),
+            }
+            if self.view().roster[node].doubt.is_some() {
+                self.note_restart(node, is_emptied);
             }
             self.unseat(node);
             self.membership.restarted(self.now, node);
@@ -215,6 +219,7 @@ impl Controller {
             member.standing = Standing::Expelled;
         }
         edit!(self, marks).last_expulsion = self.log.next();
+        self.doubt_ends(Waiver::Given);
     }
 
     /// Doubts and write-offs concern the blocks of one run, and end with it.
@@ -319,10 +324,55 @@ impl Controller {
         Ok(next == State::Drained)
     }
 
+    /// A node in doubt has restarted. This must be in the commit that lets it answer scans.
+    fn note_restart(&mut self, node: NodeId, is_emptied: bool) {
+        if is_emptied {
+            edit!(self, ends).emptied.insert(node);
+        }
+        waiver_after_restart(self.observed(), node).into_iter().for_each(|waiver| self.doubt_ends(waiver));
+    }
+
+    fn doubt_ends(&mut self, waiver: Waiver) {
+        let unproven = with_all_writers(self.observed(), waiver);
+        if unproven != self.view().ends.unproven {
+            edit!(self, ends).unproven = unproven;
+        }
+    }
+
+    pub(super) fn resume(&mut self, resumption: Resumption) {
+        if resumption.follows_a_loss {
+            let text = Resumed::of(&self.log.draft, &resumption).to_string();
+            tracing::warn!("{text}");
+            self.decide(None, text);
+        }
+        edit!(self, marks).last_expulsion = resumption.version;
+        let ends = edit!(self, ends);
+        ends.unproven.remove(&resumption.source);
+        ends.resumptions.push(resumption);
+    }
+
+    /// Drops the entries of the record that have served their purpose.
+    fn settle_ends(&mut self) {
+        for (source, acknowledged) in self.losses.sent.proven(observed!(self)) {
+            edit!(self, sources)[source].acknowledged = acknowledged;
+            edit!(self, ends).unproven.remove(&source);
+        }
+        let (view, mut ends) = (self.view(), (*self.view().ends).clone());
+        ends.emptied.retain(|&node| view.roster[node].doubt.is_some());
+        ends.unproven.retain(|&source, _| view.sources[source].may_have_untold_tokens());
+        // Those after a loss are kept for `status`, while they take little room.
+        let is_roomy = encoded_bytes(&ends.resumptions) < MAX_LOSSES_BYTES / 8;
+        ends.resumptions.retain(|it| view.marks.floor <= it.limit || (it.follows_a_loss && is_roomy));
+        if ends != *view.ends {
+            *edit!(self, ends) = ends;
+        }
+    }
+
     pub(in crate::controller) fn notice_losses(&mut self) {
         if self.log.draft.run.is_none() {
             return;
         }
+        self.settle_ends();
         let suspects = self.losses.suspects(observed!(self));
         if suspects != self.view().losses.suspects {
             edit!(self, losses).suspects = suspects;
@@ -331,7 +381,7 @@ impl Controller {
         if self.losses.is_time_up(self.observed()) {
             self.give_up_lost_input("its time was up");
         }
-        if let Some(until) = exposed_until(self.observed()) {
+        if let Some(until) = self.losses.exposed_until(self.observed()) {
             edit!(self, losses)
                 .given_up
                 .iter_mut()
@@ -371,21 +421,28 @@ impl Controller {
         }
         match self.give_up_lost_input("the operator said so") {
             true => DONE,
-            false if self.loss().is_none() => Err(nothing.into()),
+            false if self.losses.loss(self.observed()).is_none() => Err(nothing.into()),
             false => Err("the record of lost input is full; try again once more output has been read".into()),
         }
     }
 
     /// Returns whether that changed anything. If the view has no room for all the blocks, the earliest go first.
     fn give_up_lost_input(&mut self, why: &str) -> bool {
-        let loss = self.loss().and_then(|loss| self.fitted(loss));
+        let loss = self.losses.loss(self.observed()).and_then(|loss| self.fitted(loss));
         let is_any_waited_for = self.view().roster.0.iter().any(is_waited_for);
         if is_any_waited_for {
             let members = edit!(self, roster).0.iter_mut().filter(|member| is_waited_for(member));
             members.for_each(|member| member.standing = Standing::WrittenOff);
             self.decide(None, format!("sources wait no longer for the nodes that are down, because {why}"));
         }
-        let Some(loss) = loss else { return is_any_waited_for };
+        let waived = Vec::from_iter(self.view().ends.awaiting_waiver());
+        for source in &waived {
+            edit!(self, ends).unproven.entry(*source).and_modify(|end| end.waiver = Waiver::Given);
+        }
+        if !waived.is_empty() {
+            self.decide(None, format!("sources may go on from ends that are unproven, because {why}"));
+        }
+        let Some(loss) = loss else { return is_any_waited_for || !waived.is_empty() };
         let text = format!("{}, because {why}", LossStatus::of(&self.log.draft, &loss));
         tracing::warn!("{text}");
         self.decide(None, text);
@@ -396,11 +453,8 @@ impl Controller {
             (marks.snapshot, marks.saving) = (Vec::new(), None);
         }
         edit!(self, losses).given_up.push(loss);
+        self.losses.note_readers(observed!(self));
         true
-    }
-
-    fn loss(&self) -> Option<Loss> {
-        self.losses.loss(self.observed(), self.ingest.dealer()?.log())
     }
 
     fn fitted(&mut self, mut loss: Loss) -> Option<Loss> {

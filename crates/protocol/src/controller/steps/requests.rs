@@ -176,8 +176,8 @@ impl Controller {
             Request::Adopt { run, source, adoption, .. } => {
                 self.adopt(run, source, adoption, &mut pending.since)
             }
-            Request::Mark { run, source, incarnation, acknowledged, note, end, .. } => {
-                self.mark(pending, run, (source, incarnation), acknowledged, note, end)
+            Request::Mark { run, source, incarnation, acknowledged, note, end, is_last, .. } => {
+                self.mark(pending, run, (source, incarnation), acknowledged, note, (end, is_last))
             }
             Request::Subscribe { run, name, output, slice, from, is_best_effort } => {
                 self.subscribe(run, name, output, slice, from, is_best_effort)
@@ -302,6 +302,7 @@ impl Controller {
         *edit!(self, source_hosts) = Default::default();
         *edit!(self, turns) = Turns::cleared(self.log.next());
         *edit!(self, losses) = Default::default();
+        *edit!(self, ends) = Default::default();
         edit!(self, tables).clear();
         *edit!(self, inheritance) = Default::default();
         edit!(self, subscriptions).clear();

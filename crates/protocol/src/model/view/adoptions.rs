@@ -28,7 +28,7 @@ pub struct Adopted {
 
 impl Adopted {
     /// The first token from `start` on that was not found.
-    fn first_missing(&self, start: u64) -> u64 {
+    pub(crate) fn first_missing(&self, start: u64) -> u64 {
         let stray = self.strays.get(self.strays.partition_point(|stray| stray.end <= start));
         stray.filter(|stray| stray.start <= start).map_or(start.max(self.extent), |stray| stray.end)
     }
@@ -72,7 +72,7 @@ impl Adoptions {
     }
 
     /// The token after those that the newest found from `start` on, without a gap.
-    pub(crate) fn found_until(&self, start: u64) -> u64 {
+    pub fn found_until(&self, start: u64) -> u64 {
         self.0.last().map_or(start, |(_, adopted)| adopted.first_missing(start))
     }
 

@@ -90,6 +90,7 @@ impl View {
             source_hosts,
             turns,
             losses,
+            ends,
             tables,
             inheritance,
             subscriptions,
@@ -108,7 +109,7 @@ impl View {
         placements.check_budget()?;
         at_most(
             "the size of the sources",
-            encoded_bytes(&(&**sources, &**turns, &losses.given_up)),
+            encoded_bytes(&(&**sources, &**turns, &losses.given_up, &ends.unproven, &ends.resumptions)),
             MAX_SOURCES_BYTES,
         )?;
         at_most("the size of the sources' hosts", encoded_bytes(&**source_hosts), MAX_SOURCE_HOSTS_BYTES)?;
@@ -131,6 +132,7 @@ impl View {
                 marks,
                 is_stopping,
                 &losses.suspects,
+                &ends.emptied,
                 history_subscriptions,
             )),
             MAX_OTHER_BYTES,

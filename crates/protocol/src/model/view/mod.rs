@@ -10,6 +10,7 @@ mod cluster_version;
 mod compacted;
 mod deflated;
 mod delta;
+mod ends;
 mod fence;
 mod fills;
 mod fingerprint;
@@ -46,6 +47,7 @@ pub use amendments::*;
 pub use bookmarks::Bookmarks;
 pub use cluster_version::*;
 pub use compacted::*;
+pub use ends::*;
 pub use fence::*;
 pub use fills::*;
 pub use fingerprint::*;
@@ -168,6 +170,7 @@ sections! {
     source_hosts: SourceHosts,
     turns: Turns,
     losses: Losses,
+    ends: Ends,
     tables: Vec<TableEntry>,
     inheritance: Inheritance,
     subscriptions: Vec<Subscription>,

@@ -41,7 +41,7 @@ pub struct Run<P = PackedProgram> {
     pub program: P,
     /// How far the horizon runs ahead of the input. `None` if the tables never change.
     pub lead: Option<Duration>,
-    /// Whether a second node may repeat or take over late work. Off only to measure what that is worth.
+    /// Ignored. It keeps its place in the runs that earlier releases stored.
     pub hedging: bool,
     /// Input is kept for this long after it is needed, as far as the disks allow.
     pub keep: Duration,
@@ -50,14 +50,14 @@ pub struct Run<P = PackedProgram> {
     pub fill_after: Vec<Option<Duration>>,
 }
 
-/// How input finds its holders. All but the default are there only to measure what that is worth.
+/// How input finds its holders.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Dealing {
     /// The dealer chooses each frame's runners.
     #[default]
     Queue,
-    /// The same. Runs that earlier releases stored may have it.
+    /// The same. Only runs that earlier releases stored have it.
     Push,
     /// Frames go round the nodes in a fixed order.
     // It gains nothing, so it is off. On 16 machines at 3.24 GB/s, p99 delay was 0.64 to 0.75 s with the dealer, and
@@ -66,10 +66,14 @@ pub enum Dealing {
 }
 
 impl std::str::FromStr for Dealing {
-    type Err = serde::de::value::Error;
+    type Err = &'static str;
 
     fn from_str(word: &str) -> Result<Dealing, Self::Err> {
-        Dealing::deserialize(serde::de::value::StrDeserializer::new(word))
+        match word {
+            "queue" => Ok(Dealing::Queue),
+            "ring" => Ok(Dealing::Ring),
+            _ => Err("give `queue` or `ring`"),
+        }
     }
 }
 
@@ -141,7 +145,7 @@ pub struct SourceEntry {
     /// Of the newest incarnation that may write, unless that is a member.
     pub jury: Option<Jury>,
     pub note: String,
-    /// The number of this incarnation's last request for a mark.
+    /// The number of this incarnation's last request for a mark, or [`SourceEntry::HAS_LEFT`].
     pub last_mark: u64,
     /// As of its last mark. The leader also raises it for a source that stays ahead of others.
     pub acknowledged: u64,
@@ -152,6 +156,9 @@ pub struct SourceEntry {
 }
 
 impl SourceEntry {
+    /// The last incarnation that could write has said that it sends no more. This stays until another may write.
+    pub(crate) const HAS_LEFT: u64 = u64::MAX;
+
     /// One that no incarnation has opened yet.
     pub(crate) fn new(input: usize, range: impl Into<Rectangle>) -> SourceEntry {
         SourceEntry { input, range: range.into(), ..SourceEntry::default() }
@@ -160,6 +167,15 @@ impl SourceEntry {
     /// It has none before a client first opens it, and after the leader has fenced it.
     pub(crate) fn has_opener(&self) -> bool {
         self.opener != SecretHash::default()
+    }
+
+    pub(crate) fn has_left(&self) -> bool {
+        self.last_mark == SourceEntry::HAS_LEFT
+    }
+
+    /// Whether more tokens may have been acknowledged than its last mark says.
+    pub(crate) fn may_have_untold_tokens(&self) -> bool {
+        self.adoptions.latest().is_some() && self.end.is_none() && !self.has_left()
     }
 
     /// Whether its newest incarnation has finished its recovery scan.
@@ -264,8 +280,8 @@ pub struct Watermarks {
     /// Who is to store which snapshot next.
     pub saving: Option<(Position, Vec<NodeId>)>,
     pub fault: Option<Fault>,
-    /// The version in which nodes were last expelled or lost input was given up, or zero. Values that were computed
-    /// or asked for under an older view may come from input that has been replaced since, so everybody discards them.
+    /// The last version that expelled nodes, gave lost input up or had a [resumption](super::Resumption), or zero. Values
+    /// that were computed or asked for under an older view may come from replaced input, so everybody discards them.
     pub last_expulsion: ViewVersion,
     /// The latest position of any table version whose record has been dropped for want of room.
     pub last_forgotten: Option<Position>,

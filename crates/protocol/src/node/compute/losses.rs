@@ -12,6 +12,7 @@ use super::serve::Asker;
 use super::snapshots::chunk_name;
 use crate::model::block::Key;
 use crate::model::frames::frames_name;
+use crate::model::resolved_view::ResolvedView;
 use crate::model::view::{Member, State, View};
 use crate::node::Context;
 
@@ -33,6 +34,12 @@ impl Compute {
             self.answer(cx, asker, Buffer::zeroed(bytes).freeze(), None);
         }
     }
+}
+
+/// Frames are given up whole, but the stream may end within one, or before it. So their zeros exist only as far as their
+/// source has got.
+pub(super) fn is_yet_to_be_sent(resolved: &ResolvedView, key: Key, name: &Name) -> bool {
+    matches!(key, Key::Input { source, .. } if name.tokens.end > resolved.acknowledged(source))
 }
 
 /// Both are the frames after the last that counts.

@@ -314,9 +314,7 @@ impl Storage {
             *fence = incarnation;
             self.repair.stop_awaiting(cx.agent.now, source);
         }
-        let Some((handover, note)) =
-            (if from_frame == 0 { self.newest_handover(source) } else { Some(Default::default()) })
-        else {
+        let Some((handover, note)) = self.newest_handover(source) else {
             // It is being read.
             self.early_scans.insert(from, scan);
             return;

@@ -46,7 +46,7 @@ fn beside_a_stray(stray: &'static [u8]) -> (Writer, Agent) {
     agent.resolved.view.sources.edit(ViewVersion(1)).push(SourceEntry::new(0, 0..1));
     let label = Label::new(id.run, id.key(1), Incarnation(1), stray);
     let finding = Finding { label, len: stray.len(), nodes: vec![NodeId(0)], copies: 1 };
-    let (mut writer, _) = Writer::new(id, [(1, finding)].into(), agent.view()).unwrap();
+    let (mut writer, _) = Writer::new(id, 0, [(1, finding)].into(), agent.view()).unwrap();
     writer.fetched.insert(1, Bytes::from(stray).into());
     writer.advance(&mut agent).unwrap();
     writer.has_adopted = true;
@@ -84,7 +84,7 @@ fn released_tokens_are_never_acknowledged_but_may_be_skipped() {
     let repeat = |skipped_before| {
         let (Writer { id, .. }, mut agent) = beside_a_stray(b"left");
         agent.resolved.view.marks.edit(ViewVersion(2)).first_frame = 2;
-        let (mut writer, _) = Writer::new(id, BTreeMap::new(), agent.view()).unwrap();
+        let (mut writer, _) = Writer::new(id, 0, BTreeMap::new(), agent.view()).unwrap();
         writer.begin(1);
         writer.released.skip_before(skipped_before);
         writer.push(Bytes::from("ap left new").into());

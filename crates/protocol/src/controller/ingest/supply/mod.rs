@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use retune_graph::{Rectangle, Shape};
 
+pub(super) use self::policy::PATIENCE;
 use self::policy::{Cause, Claim, Ground, Move, Policy, Reading, SupplierId};
 use super::Ingest;
 use super::dealer::Dealer;
@@ -17,7 +18,7 @@ use crate::Time;
 use crate::controller::observed::Observed;
 use crate::limits::{MAX_SUPPLIED_SLICES, MAX_SUPPLIERS};
 use crate::model::block::SourceId;
-use crate::model::frames::{input_shape, is_covered};
+use crate::model::frames::{frame_of, input_shape, is_covered};
 use crate::model::resolved_view::ResolvedRun;
 use crate::model::view::HostId;
 use crate::settings::heartbeat_interval;
@@ -77,6 +78,11 @@ impl Ground for InputGround<'_> {
 
     fn acknowledged(&self, slice: SourceId) -> u64 {
         self.seen.acknowledged(self.seen.running(), slice)
+    }
+
+    fn lag(&self, slice: SourceId) -> Duration {
+        let frame = frame_of(&self.seen.running().graph, self.input, self.acknowledged(slice));
+        self.dealer.map_or(Duration::ZERO, |dealer| dealer.age(self.seen.now, frame))
     }
 
     fn reaches(&self, supplier: SupplierId, slice: SourceId) -> bool {
@@ -187,6 +193,11 @@ fn fed_slices(seen: Observed, run: &ResolvedRun) -> BTreeSet<SourceId> {
 }
 
 impl Supply {
+    /// See [`Policy::doubted`].
+    pub(super) fn doubted(&self, now: Time) -> BTreeSet<SourceId> {
+        self.policies.values().flat_map(|policy| policy.doubted(now)).collect()
+    }
+
     pub fn moves(&self) -> u64 {
         self.policies.values().map(Policy::moves).sum()
     }

@@ -16,7 +16,7 @@ use crate::model::view::HostId;
 use crate::wire::supply::{OrderId, REPORT_INTERVAL, Takeover};
 
 /// A supplier that is silent for this long has gone.
-const PATIENCE: Duration = REPORT_INTERVAL.saturating_mul(3);
+pub const PATIENCE: Duration = REPORT_INTERVAL.saturating_mul(3);
 /// One that makes up this much of a second in each second is recovering from a pause, or from its predecessor's backlog.
 const RECOVERY_RATE: f64 = 0.25;
 /// The time that a supplier has to take a slice up, and that a handover may stand still. It doubles with each rescue in a row, so that one ends however slow the cluster is.
@@ -50,6 +50,8 @@ pub trait Ground {
     fn is_handing_over(&self, slice: SourceId) -> bool;
     /// How many of its tokens are, without a gap.
     fn acknowledged(&self, slice: SourceId) -> u64;
+    /// How long ago the other slices began the frame that follows those.
+    fn lag(&self, slice: SourceId) -> Duration;
     fn reaches(&self, supplier: SupplierId, slice: SourceId) -> bool;
     /// How well the nodes there keep up, from 0 to 1. `None` if it has none.
     fn fitness(&self, host: HostId) -> Option<f64>;
@@ -118,8 +120,9 @@ struct Spell {
 /// How a slice is looked after.
 #[derive(Clone, Copy)]
 struct Care {
-    /// When its source was last heard.
+    /// When its source was last heard, by the leader or by the nodes, and whether the leader hears it now.
     fed: Time,
+    is_heard: bool,
     is_handing_over: bool,
     acknowledged: u64,
     /// Since when a handover has stood still, behind the median slice. One that is only slow, or waits for what the
@@ -133,6 +136,8 @@ pub struct Policy {
     suppliers: BTreeMap<SupplierId, Supplier>,
     slices: BTreeMap<SourceId, Care>,
     moving: BTreeMap<SourceId, Move>,
+    /// The supplier that has last taken each slice up.
+    taken: BTreeMap<SourceId, SupplierId>,
     shunned: BTreeMap<HostId, Time>,
     /// The median supplier's lateness and fitness.
     usual_lateness: Duration,
@@ -208,7 +213,8 @@ impl Policy {
         for claim in &reading.claims {
             match self.moving.get_mut(&claim.slice) {
                 Some(it) => {
-                    it.is_taken |= (it.to, it.order()) == (id, claim.order) && claim.lateness.is_some()
+                    it.is_taken |= (it.to, it.order()) == (id, claim.order) && claim.lateness.is_some();
+                    self.taken.extend(it.is_taken.then_some((it.slice, id)));
                 }
                 // A slice's first source does not report until it has learnt its number.
                 None if claim.order == OrderId::FIRST && claim.lateness.is_none() => {
@@ -240,6 +246,12 @@ impl Policy {
     /// The moves that a supplier has yet to make.
     pub fn orders(&self, id: SupplierId) -> impl Iterator<Item = &Move> {
         self.moving.values().filter(move |it| it.to == id && !it.is_taken)
+    }
+
+    /// The slices that will be rescued, unless the nodes show that their sources still store blocks.
+    pub fn doubted(&self, now: Time) -> impl Iterator<Item = SourceId> {
+        let is_doubted = move |care: &Care| !care.is_heard && now < care.fed + PATIENCE;
+        self.slices.iter().filter(move |(_, care)| is_doubted(care)).map(|(&slice, _)| slice)
     }
 
     /// How many have come about.
@@ -297,13 +309,16 @@ impl Policy {
         let usual = median(ground.open_slices().map(|slice| ground.acknowledged(slice)), |a, b| b.cmp(a));
         let care = |slice| {
             let old = self.slices.get(&slice);
-            let fed = old.filter(|_| !ground.is_fed(slice)).map_or(now, |it| it.fed);
             let (is_handing_over, acknowledged) = (ground.is_handing_over(slice), ground.acknowledged(slice));
+            let is_heard = ground.is_fed(slice);
+            // One that only trickles cannot be relieved, since that takes its reports.
+            let is_storing = |it: &Care| it.acknowledged < acknowledged && ground.lag(slice) < MOVE_TIMEOUT;
+            let fed = old.filter(|it| !is_heard && !is_storing(it)).map_or(now, |it| it.fed);
             let stuck = old.filter(|it| {
                 is_handing_over && it.acknowledged == acknowledged && Some(acknowledged) < usual
             });
             let stuck_since = stuck.map(|it| it.stuck_since.unwrap_or(now));
-            (slice, Care { fed, is_handing_over, acknowledged, stuck_since })
+            (slice, Care { fed, is_heard, is_handing_over, acknowledged, stuck_since })
         };
         self.slices = ground.open_slices().map(care).collect();
         self.shunned.retain(|_, since| now < *since + SHUNNING);
@@ -389,7 +404,12 @@ impl Policy {
         let supplier = &self.suppliers[&id];
         let is_steady = |it: &Claim| {
             let is_whole = self.slices.get(&it.slice).is_some_and(|care| !care.is_handing_over);
-            it.lateness.is_some() && is_whole && !self.moving.contains_key(&it.slice)
+            // Behind a slow link, a supplier goes on reporting a slice that another has long had.
+            let taker =
+                self.taken.get(&it.slice).filter(|&&by| by != id).and_then(|by| self.suppliers.get(by));
+            let is_stale =
+                taker.is_some_and(|by| by.is_alive(now) && by.slices().any(|slice| slice == it.slice));
+            it.lateness.is_some() && is_whole && !is_stale && !self.moving.contains_key(&it.slice)
         };
         supplier.is_alive(now)
             && supplier.heard >= supplier.moved + PATIENCE

@@ -65,6 +65,10 @@ impl Ground for Array {
         self.slices[slice].acknowledged
     }
 
+    fn lag(&self, slice: SourceId) -> Duration {
+        Duration::from_secs_f64(self.slices[slice].backlog)
+    }
+
     fn reaches(&self, supplier: SupplierId, slice: SourceId) -> bool {
         self.hosts[supplier as usize].reach.as_ref().is_none_or(|it| it.contains(&slice))
     }
@@ -230,6 +234,24 @@ fn nothing_moves_onto_a_weak_host_or_back_to_one_that_was_just_late() {
     model.array.hosts[5].fitness = 1.0;
     model.run(2000);
     assert_eq!(model.loads(), [0, 0, 3, 3, 3, 3, 3]);
+}
+
+#[test]
+fn late_reports_of_a_slice_that_has_been_rescued_do_not_move_it_again() {
+    let mut model = Model::new(&[3, 3, 3, 0, 0]);
+    model.stop(0, 100_000);
+    model.run(2000);
+    assert_eq!(model.moves.len(), 1, "the slice was not rescued");
+    for step in 0..10 {
+        let claims = vec![Claim { slice: 0, order: OrderId::FIRST, lateness: Some(ms(2000 + 200 * step)) }];
+        model.policy.hear(
+            model.array.now,
+            0,
+            Reading { host: model.array.hosts[0].id, is_ready: true, claims },
+        );
+        model.run(200);
+    }
+    assert_eq!(model.moves.len(), 1, "{:?}", model.moves);
 }
 
 #[test]

@@ -19,6 +19,9 @@ use crate::node::{self, Effect, Outcome, TableIndex};
 use crate::wire::report::{PieceUsage, RunningTask, Station};
 use crate::{Epoch, Job, Time, timeline};
 
+/// A new plan's task may take so many times the processor time of the old plan's, before that one guards it.
+const TWIN_TOLERANCE: f64 = 1.25;
+
 pub(super) struct Started {
     pub job: Job,
     pub priority: Priority,
@@ -119,6 +122,7 @@ impl Work {
                 && room_for_carry.is_none_or(|room| entry.carry_out_bytes() <= room)
                 && tables.reaches_back_to(plan, task)
                 && !self.would_displace_promoted(entry.priority)
+                && !self.waits_for_twin(*job)
         };
         if let Some(&held_up) = self.held_up_by_guests(agent.now).find(can_run) {
             return Some(held_up);
@@ -134,7 +138,8 @@ impl Work {
             let [wait, time] = [self.deficit.wait(), self.cost(job)].map(|it| self.processor.time_for(it));
             self.deficit.covers(self.cost(job)) || (is_for_a_reader && wait > max_wait(time))
         };
-        let overdue = self.awaited_by_the_foremost(agent, self.ready.iter().copied()).filter(may_go);
+        let willing = self.ready.iter().copied().filter(|&(_, job)| !self.waits_for_twin(job));
+        let overdue = self.awaited_by_the_foremost(agent, willing).filter(may_go);
         let overdue = overdue.or_else(|| self.held_up_by_a_turn(agent).filter(|it| can_run(&it)));
         let overdue = overdue.or_else(|| self.passed_over(agent).filter(may_go).filter(has_earned));
         let overdue = overdue.filter(|_| !self.deficit.has_overrun);
@@ -255,6 +260,34 @@ impl Work {
         Some(awaited.find(|&(_, new)| is_quicker(new) && self.make_one_output(old, new)).unwrap_or(first))
     }
 
+    /// The task of a newer plan that has the same stages over the same frame, if it has all its input. Programs with state
+    /// are left out, since they have not been shown to gain: see journal/what-a-switch-adds.md.
+    fn twin(&self, job: Job) -> Option<Job> {
+        let entry = &self.entries[&job];
+        let frame = entry.speculation.as_ref().filter(|_| !entry.plan.graph.is_sequential())?.frame;
+        self.of_frames(frame..frame + 1).find(|twin| {
+            let other = &self.entries[twin];
+            twin.epoch > job.epoch
+                && matches!(other.phase, Phase::Ready | Phase::Running { .. })
+                && other.priority.class <= entry.priority.class
+                && entry.kind.with_any_tile().contains(&other.kind)
+                && other.task.makes == entry.task.makes
+        })
+    }
+
+    /// A frame is mostly late because its node is slow, and to make it twice there would halve the pace of the very node that
+    /// output waits for. So a guard's task goes ahead of its twin only if that costs more, or has yet to show what it costs.
+    fn waits_for_twin(&self, job: Job) -> bool {
+        let Some(twin) = self.twin(job) else { return false };
+        // A task that is too long to end a gap in time has nothing to gain by distrust.
+        let is_trusted = self.processor.has_timed(self.entries[&twin].kind)
+            || self.processor.time_for(self.cost(job)) >= MAX_BRIDGING_TASK;
+        let running: f64 = self.running_with(Some(twin)).map(|started| self.cost(started.job)).sum();
+        is_trusted
+            && self.cost(twin) <= TWIN_TOLERANCE * self.cost(job)
+            && self.processor.progress() <= TWIN_TOLERANCE * running
+    }
+
     fn make_one_output(&self, one: Job, other: Job) -> bool {
         let [a, b] = [one, other].map(|job| &self.entries[&job]);
         let mut outputs = a.plan.graph.outputs.iter().map(|output| &output.stream);
@@ -281,16 +314,27 @@ impl Work {
 
     /// Whether the task is running, and has had more than half of the processor time that it should need.
     pub(super) fn is_mostly_done(&self, job: Job) -> bool {
-        let running: f64 = self.running.values().map(|started| self.cost(started.job)).sum();
+        let running: f64 = self.running_with(Some(job)).map(|started| self.cost(started.job)).sum();
         self.running.values().any(|started| started.job == job) && self.processor.progress() > running / 2.0
     }
 
+    /// The running tasks, less those that wait for `job`: they were started after it, and are less urgent. A node starts
+    /// a task for each core, but all its cores work on the most urgent one.
+    fn running_with(&self, job: Option<Job>) -> impl Iterator<Item = &Started> {
+        let own = self.running.iter().rfind(|(_, started)| Some(started.job) == job);
+        let waits = move |ticket: u64, other: &Started| {
+            own.is_some_and(|(&own_ticket, own)| ticket > own_ticket && other.priority > own.priority)
+        };
+        self.running.iter().filter(move |&(&ticket, other)| !waits(ticket, other)).map(|(_, other)| other)
+    }
+
     /// What is left of the tasks that are running, and of those of teams that are ready to. Of the latter only those count
-    /// that are ahead of this priority: in a switch, the new plan's pile up behind the old plan's last. Running ones
-    /// always count, or a holder would expect to be quick, take a task over, bid slow, and lose it again.
-    fn cost_in_hand(&self, priority: Option<Priority>) -> f64 {
+    /// that are ahead of `job`: in a switch, the new plan's pile up behind the old plan's last. Until it runs itself,
+    /// running ones always count, or a holder would expect to be quick, take a task over, bid slow, and lose it again.
+    fn cost_in_hand(&self, job: Option<Job>) -> f64 {
+        let priority = job.map(|job| self.best_effort.for_a_core(job, &self.entries[&job]));
         let is_ahead = |other: Priority| priority.map_or(!other.class.yields(), |priority| other <= priority);
-        let running = self.running.values().filter(|started| match started.priority.class {
+        let running = self.running_with(job).filter(|started| match started.priority.class {
             Class::Shadow => false,
             Class::BestEffort => priority.is_some_and(|it| it.class.yields()),
             _ => true,
@@ -306,11 +350,10 @@ impl Work {
     /// Input that is on its way takes its processor time first.
     pub(super) fn finishes(&self, jobs: impl Iterator<Item = Job>, incoming_bytes: usize) -> Vec<Duration> {
         let costs = jobs.scan(self.processor.overhead(incoming_bytes), |queued, job| {
-            let entry = &self.entries[&job];
-            if entry.is_queued() {
+            if self.entries[&job].is_queued() {
                 *queued += self.cost(job);
             }
-            Some(*queued + self.cost_in_hand(Some(self.best_effort.for_a_core(job, entry))))
+            Some(*queued + self.cost_in_hand(Some(job)))
         });
         costs.map(|cost| self.processor.time_for(cost)).collect()
     }
@@ -334,7 +377,7 @@ impl Work {
             let serving = log.iter().rposition(|entry| entry.cut <= next).unwrap_or(0);
             let costs = log[serving..].iter().filter_map(|entry| run.plans.get(&entry.epoch)).map(|plan| {
                 let held = plan.plan.pieces.iter().filter(|piece| piece.crew == Crew::Holders);
-                held.map(|piece| self.processor.cost(Kind::of(piece), run.graph.frame as f64))
+                held.map(|piece| self.processor.cost(Kind::of(&plan.graph, piece), run.graph.frame as f64))
                     .sum::<Option<f64>>()
             });
             costs.reduce(|a, b| Some(a?.max(b?)))?

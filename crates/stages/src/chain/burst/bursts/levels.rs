@@ -13,8 +13,10 @@ pub(super) const LIVE: RangeInclusive<f32> = 1e-30..=1e30;
 const LEAST_PAIRS: f32 = 32.0;
 /// No residual is greater, so that the square of a sum of them stays finite.
 const MAX_RESIDUAL: f32 = 1e9;
-/// So many spectra are turned into residuals at a time, which fills a line of the cache in each channel.
-const TILE: usize = 16;
+/// So many spectra are turned into residuals at a time, which fills a few lines of the cache in each channel.
+const TILE: usize = super::drift::SHORTEST;
+/// The floats in such a line.
+const LINE: usize = 16;
 
 /// For each channel, its level over the rms of its noise, or 0 if it is absent.
 ///
@@ -110,9 +112,14 @@ impl Lines {
     #[inline(always)]
     fn at(&self, time: usize, c: usize) -> (f32, f32) {
         let distance = (time - self.origin) as f32 - self.middle[c];
-        let level = (self.mean[c] + self.slope[c] * distance).max(0.25 * self.mean[c]);
-        (level, self.share[c] + distance * distance * self.sway[c])
+        along_line(distance, [self.share[c], self.mean[c], self.slope[c], self.sway[c]])
     }
+}
+
+/// [`Lines::at`], at a `distance` from the line's middle.
+#[inline(always)]
+fn along_line(distance: f32, [share, mean, slope, sway]: [f32; 4]) -> (f32, f32) {
+    ((mean + slope * distance).max(0.25 * mean), share + distance * distance * sway)
 }
 
 pub(super) struct Levels {
@@ -177,17 +184,19 @@ impl Residuals {
 
     pub fn measure(&mut self, powers: &[f32], levels: &Levels, steadiness: &[f32]) {
         let channels = steadiness.len();
-        let [mut values, mut variances] = [(); 2].map(|()| vec![0.0; TILE * channels]);
+        // A tile's rows are a line further apart than they are long, so that a column spreads over cache sets.
+        let pitch = channels + LINE;
+        let [mut values, mut variances] = [(); 2].map(|()| vec![0.0; TILE * pitch]);
         for start in (0..self.length).step_by(TILE) {
-            let rows = values.chunks_mut(channels).zip(variances.chunks_mut(channels));
+            let rows = values.chunks_mut(pitch).zip(variances.chunks_mut(pitch));
             for (time, (values, variances)) in (start..).zip(rows) {
                 let (spectrum, lines) = (&powers[time * channels..], &levels.lines[levels.of_time[time]]);
                 measure_spectrum(spectrum, lines, time, steadiness, values, variances);
             }
             for (tile, all) in [(&values, &mut self.values), (&variances, &mut self.variances)] {
                 for (channel, series) in all.chunks_mut(self.length).enumerate() {
-                    let column: [f32; TILE] = std::array::from_fn(|row| tile[row * channels + channel]);
-                    series[start..start + TILE].copy_from_slice(&column);
+                    let series = &mut series[start..start + TILE];
+                    series.iter_mut().zip(tile.chunks_exact(pitch)).for_each(|(it, row)| *it = row[channel]);
                 }
             }
         }
@@ -203,8 +212,16 @@ fn measure_spectrum(
     values: &mut [f32],
     variances: &mut [f32],
 ) {
-    for (c, &steadiness) in steadiness.iter().enumerate() {
-        let (level, uncertainty) = lines.at(time, c);
+    // With slices of one length the loop has no bounds to check, and goes in vectors.
+    let (channels, time) = (steadiness.len(), (time - lines.origin) as f32);
+    let (powers, values, variances) =
+        (&powers[..channels], &mut values[..channels], &mut variances[..channels]);
+    let (share, mean, middle) =
+        (&lines.share[..channels], &lines.mean[..channels], &lines.middle[..channels]);
+    let (slope, sway) = (&lines.slope[..channels], &lines.sway[..channels]);
+    for c in 0..channels {
+        let (level, uncertainty) = along_line(time - middle[c], [share[c], mean[c], slope[c], sway[c]]);
+        let steadiness = steadiness[c];
         let (value, is_live) = (
             residual(powers[c], level, steadiness),
             (powers[c] > 0.0) & (steadiness > 0.0) & (uncertainty < 1.0),

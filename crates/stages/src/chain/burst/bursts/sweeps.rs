@@ -22,14 +22,28 @@ pub(super) struct Sweep {
 }
 
 /// For each trial, the sums along the sweeps that leave some channels at each time, and then their variances.
-struct Plane {
-    length: usize,
-    rows: Vec<f32>,
+enum Plane<'r> {
+    /// A lone channel has one row, which stands for every trial.
+    Channel([&'r [f32]; 2]),
+    Joined {
+        length: usize,
+        rows: Vec<f32>,
+    },
 }
 
-impl Plane {
+impl Plane<'_> {
     fn row(&self, trial: usize) -> [&[f32]; 2] {
-        [0, 1].map(|it| &self.rows[(2 * trial + it) * self.length..][..self.length])
+        match self {
+            Plane::Channel(row) => *row,
+            Plane::Joined { length, rows } => [0, 1].map(|it| &rows[(2 * trial + it) * length..][..*length]),
+        }
+    }
+
+    fn into_memory(self) -> Option<Vec<f32>> {
+        match self {
+            Plane::Channel(_) => None,
+            Plane::Joined { rows, .. } => Some(rows),
+        }
     }
 }
 
@@ -70,7 +84,7 @@ impl<'a> Sweeps<'a> {
             self.join(&planes, &band, trial, row);
             try_boxcars(row, &mut spare[..row.len()], trial, &mut best);
         }
-        self.spare[0].extend(planes.map(|it| it.rows));
+        self.spare[0].extend(planes.into_iter().filter_map(Plane::into_memory));
         // The rough fit has at least this much of a sweep that reaches the floor.
         if best.significance < 0.9 * FLOOR {
             return best;
@@ -86,40 +100,35 @@ impl<'a> Sweeps<'a> {
     }
 
     /// The planes of the two halves of some channels, from which so many trials can be joined.
-    fn halves(
+    fn halves<'r>(
         &mut self,
-        residuals: &Residuals,
+        residuals: &'r Residuals,
         channels: &Range<usize>,
         trials: usize,
         depth: usize,
-    ) -> [Plane; 2] {
+    ) -> [Plane<'r>; 2] {
         [0, 1].map(|half| {
             let within = (0..trials).map(|trial| split_sweep(self.lag, channels, trial)[half].1);
-            let (trials, channels) = (within.max().unwrap_or(0) + 1, &halves(channels)[half]);
+            let channels = &halves(channels)[half];
+            if channels.len() == 1 {
+                return Plane::Channel(residuals.channel(channels.start).into());
+            }
+            let trials = within.max().unwrap_or(0) + 1;
             let (mut rows, length) =
                 (self.spare[depth].pop().unwrap_or_default(), residuals.length() + trials - 1);
-            if channels.len() == 1 {
-                let (values, variances) = residuals.channel(channels.start);
-                rows.clear();
-                rows.extend_from_slice(values);
-                rows.extend_from_slice(variances);
-                return Plane { length: values.len(), rows };
-            }
             let planes = self.halves(residuals, channels, trials, depth + 1);
             rows.resize(rows.len().max(2 * trials * length), 0.0);
             for (trial, row) in rows.chunks_exact_mut(2 * length).take(trials).enumerate() {
                 self.join(&planes, channels, trial, row);
             }
-            self.spare[depth + 1].extend(planes.map(|it| it.rows));
-            Plane { length, rows }
+            self.spare[depth + 1].extend(planes.into_iter().filter_map(Plane::into_memory));
+            Plane::Joined { length, rows }
         })
     }
 
     fn join(&self, [upper, lower]: &[Plane; 2], channels: &Range<usize>, trial: usize, row: &mut [f32]) {
         let [(_, in_upper), (_, in_lower)] = split_sweep(self.lag, channels, trial);
-        // A lone channel has one row, which stands for every trial.
-        let [in_upper_plane, in_lower_plane] = halves(channels).map(|it| usize::from(it.len() > 1));
-        let (upper, lower) = (upper.row(in_upper * in_upper_plane), lower.row(in_lower * in_lower_plane));
+        let (upper, lower) = (upper.row(in_upper), lower.row(in_lower));
         for (index, sums) in row.chunks_mut(row.len() / 2).enumerate() {
             add_delayed(sums, lower[index], upper[index], trial - in_upper);
         }
@@ -164,16 +173,25 @@ pub(super) fn within(times: &Range<i64>, length: usize) -> Range<usize> {
 }
 
 /// Sets `sums[t]` to `prompt[t] + delayed[t − delay]`. Both are zero beyond their ends.
-#[multiversion(targets("x86_64+avx2"))]
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
 fn add_delayed(sums: &mut [f32], prompt: &[f32], delayed: &[f32], delay: usize) {
     let (length, delay) = (prompt.len().min(sums.len()), delay.min(sums.len()));
-    sums[..length].copy_from_slice(&prompt[..length]);
+    // Nearly all have both terms, and are written only once.
+    let both = delay.min(length)..length.min(delay + delayed.len());
+    sums[..both.start].copy_from_slice(&prompt[..both.start]);
+    for (sum, (prompt, delayed)) in
+        sums[both.clone()].iter_mut().zip(prompt[both.clone()].iter().zip(delayed))
+    {
+        *sum = prompt + delayed;
+    }
+    sums[both.end..length].copy_from_slice(&prompt[both.end..length]);
     sums[length..].fill(0.0);
-    sums[delay..].iter_mut().zip(delayed).for_each(|(sum, it)| *sum += it);
+    let rest = &delayed[both.len()..];
+    sums[both.end.max(delay)..].iter_mut().zip(rest).for_each(|(sum, it)| *sum += it);
 }
 
 /// Replaces `best` if one of a trial's boxcars beats it. `row` is its sums and then their variances, and is used up.
-#[multiversion(targets("x86_64+avx2"))]
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
 fn try_boxcars<'a>(mut row: &'a mut [f32], mut spare: &'a mut [f32], trial: usize, best: &mut Sweep) {
     let (length, mut width) = (row.len() / 2, 1);
     loop {

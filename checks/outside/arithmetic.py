@@ -1,4 +1,4 @@
-"""The chains' arithmetic in NumPy, from docs/arithmetic.md alone, and that of loop.py."""
+"""The chains' arithmetic in NumPy, from docs/arithmetic.md alone."""
 
 import numpy as np
 
@@ -66,9 +66,3 @@ def peaks(beams, integrate):
         found[k] = np.sqrt(f32(integrate)) * (((p - mean) / np.maximum(mean, f32(1))).max(axis=1) + f32(0))
         mean = mean + (p - mean) / f32(64)
     return found
-
-
-def stir(fresh, keys, back, total):
-    """One lap of the loop. Gives the stirred words and the new state."""
-    totals = np.cumsum(fresh * keys + back, axis=0, dtype=np.uint32) + total
-    return totals ^ (totals >> 13), totals[-1]
