@@ -64,7 +64,7 @@ def take_over_carelessly(site: Site) -> None:
     os.kill(status["controller_pid"], signal.SIGKILL)
     start_controllers("a new leader", lambda: count("raising the cluster version"))
     time.sleep(10)
-    assert "version 1.31" in (site.folder / "cluster/logs/node0.log").read_text()
+    assert "version 1.32" in (site.folder / "cluster/logs/node0.log").read_text()
 
 
 def upgrade(site: Site, options: argparse.Namespace) -> None:

@@ -24,7 +24,7 @@ use serde_json::Value;
 use crate::gateway::link::{Body, Envelope};
 
 /// The newest version of the last release. Set it as each release is made.
-const RELEASED: ClusterVersion = ClusterVersion(30);
+const RELEASED: ClusterVersion = ClusterVersion(31);
 const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/src/golden_wire.txt");
 
 /// No enum has more variants, and no tuple more fields.

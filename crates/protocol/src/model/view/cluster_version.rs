@@ -35,7 +35,7 @@ pub struct Versions {
 
 impl Versions {
     /// "Change the wire" in CONTRIBUTING.md says when and how to raise them.
-    pub const OURS: Versions = Versions::new(31, 31);
+    pub const OURS: Versions = Versions::new(32, 32);
 
     pub const fn new(oldest: u16, newest: u16) -> Versions {
         Versions { oldest: ClusterVersion(oldest), newest: ClusterVersion(newest) }
