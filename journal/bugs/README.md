@@ -63,6 +63,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A262](A262-given-up-frames-lengthen-a-stream.md) | Frames that were given up could lengthen a stream | with its test | [lost.rs](../../crates/sim/tests/main/lost.rs) | None |
 | [B301](B301-a-removal-ends-at-a-lost-block.md) | A plain `remove` could end an output at a lost block | with its test | [lost.rs](../../crates/sim/tests/main/lost.rs) | None |
 | [C263](C263-the-reference-panics-after-a-loss.md) | The reference panicked on some amended runs that lost input | with its test | [lost.rs](../../crates/sim/tests/main/lost.rs) | None |
+| [A446](A446-a-kept-frame-is-shifted.md) | Acknowledged samples of a kept frame were replaced by shifted ones | with its test | [tests.rs](../../crates/protocol/src/client/source/writer/tests.rs) | A source is refused inside a kept frame whose holders are both away |
 | [C300](C300-a-lost-snapshot-goes-unnoticed.md) | A lost snapshot could go unnoticed | with its test | [lost.rs](../../crates/sim/tests/main/lost.rs) | None |
 | [F54](F54-heavy-state-on-slowed-nodes.md) | Output was slow for too long when nodes with heavy state slowed down | with its tests | [output_soon_recovers_when_nodes_with_heavy_state_slow_down](../../crates/sim/examples/drift/tests.rs) | None was seen |
 | [C303](C303-a-relay-is-never-asked-for.md) | A source could wait for ever for a relay that it never asked for | with its test | [block.rs](../../crates/protocol/src/client/source/block.rs) | None |

@@ -28,17 +28,19 @@ impl Unbroken {
         let end_of = |frame| {
             id.tokens(frame).start + found.get(&frame).map_or(0, |it| (it.len / id.token_bytes) as u64)
         };
+        let ingested = id.graph.input_before(id.input, view.marks.ingested).min(view.input_end(id.input));
+        let last = found.keys().last().copied().unwrap_or(0).max(first_frame);
+        let sent = end_of(last).max(ingested).max(view.sources[id.source].acknowledged);
+        // A frame that is short only because the source got no further has lost nothing.
+        let has_lost_tokens = |frame| end_of(frame) < sent || view.losses.is_given_up(id.source, frame);
         let (mut gone, is_dispensable) = (Vec::new(), dispensable_frames(&id.graph, view, id.source));
         let mut broken = (first_frame..).filter(|&frame| end_of(frame) != id.tokens(frame).end);
         let short = loop {
             match broken.next().expect("only so much was found") {
-                frame if is_dispensable(frame) => gone.push(frame),
+                frame if is_dispensable(frame) && has_lost_tokens(frame) => gone.push(frame),
                 frame => break frame,
             }
         };
-        let ingested = id.graph.input_before(id.input, view.marks.ingested).min(view.input_end(id.input));
-        let last = found.keys().last().copied().unwrap_or(0).max(first_frame);
-        let sent = end_of(last).max(ingested).max(view.sources[id.source].acknowledged);
         let extent = end_of(short).min(sent);
         gone.iter().for_each(|frame| _ = found.remove(frame));
         gone.retain(|&frame| id.tokens(frame).start < extent);

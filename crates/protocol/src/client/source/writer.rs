@@ -242,6 +242,13 @@ impl Writer {
                 if tokens.end > until || !self.has_room(max_bytes) {
                     break;
                 }
+                // Zeros must not take the place of a start that only absent nodes have. No output needs the frame.
+                if found_end < self.extent && !agent.view().losses.is_given_up(self.id.source, frame) {
+                    let len = (tokens.end - tokens.start) as usize * self.id.token_bytes;
+                    self.replicated_beyond.insert(frame, len);
+                    (self.extent, has_written) = (tokens.end, true);
+                    continue;
+                }
                 let zeros = self.zeros((tokens.end - found_end) as usize * self.id.token_bytes);
                 let draft = if found_end == tokens.start {
                     zeros
@@ -417,12 +424,27 @@ impl Writer {
 
     /// Returns false if it must wait for a found block's bytes.
     fn write(&mut self, agent: &mut Agent, frame: u64, draft: &Draft) -> Result<bool, Failure> {
+        let first = self.id.tokens(frame).start;
+        // A block begins at its frame's start, so ours would put every token in another's place.
+        if self.found_end(frame) < self.begun {
+            return Err(Failure::Refused(format!(
+                "cannot go on inside a frame whose tokens {first}..{} are on no node in service; bring back a node \
+                 that has them",
+                self.begun
+            )));
+        }
         if !self.found.contains_key(&frame) {
+            // Those of its tokens that exist are only on absent nodes, and cannot be compared.
+            let unseen = self.checked.max(first)..self.claim.extent;
+            if !unseen.is_empty() {
+                let ours = &draft.content.bytes[(unseen.start - first) as usize * self.id.token_bytes..];
+                self.released.compare(unseen, ours, self.claim.extent)?;
+            }
             self.put(&agent.resolved, frame, draft.clone());
             return Ok(true);
         }
         // Checksums would not do, since other bytes with the same checksum are easy to make.
-        let (first, len) = (self.id.tokens(frame).start, self.found[&frame].len);
+        let len = self.found[&frame].len;
         let kept = self.released.stray(first).filter(|stray| stray.len() == len).cloned();
         let Some(theirs) = kept.or_else(|| self.contents(agent, frame)) else { return Ok(false) };
         let (ours, len) = (&draft.content, theirs.len());

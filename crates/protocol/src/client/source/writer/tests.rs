@@ -1,5 +1,5 @@
 use retune_compiler::NodeId;
-use retune_graph::{Builder, Definition, Edge, Elem, Fault, Firing, Op, Shape};
+use retune_graph::{Builder, Definition, Edge, Elem, Fault, Firing, Op, Position, Shape};
 
 use super::*;
 use crate::model::view::SourceEntry;
@@ -111,4 +111,56 @@ fn a_stray_that_still_waits_is_compared_although_its_only_holder_is_lost() {
     assert_eq!(checked(b"left", b"gap left new"), 12);
     assert_eq!(checked(b"le", b"gap left new"), 12);
     assert_eq!(checked(b"left", b"gap lift new"), 4);
+}
+
+/// Two tokens of the second frame are acknowledged, and that is kept only for dumps. The scan has found `start` of it.
+fn inside_a_kept_frame(start: &'static str) -> (Writer, Agent) {
+    let (Writer { id, .. }, mut agent) = beside_a_stray(b"left");
+    let view = &mut agent.resolved.view;
+    view.sources.edit(ViewVersion(2))[0].acknowledged = 6;
+    view.sources.edit(ViewVersion(2)).push(SourceEntry { end: Some(6), ..SourceEntry::new(0, 1..2) });
+    let marks = view.marks.edit(ViewVersion(2));
+    (marks.first_frame, marks.floor) = (1, Position(40));
+    let label = Label::new(id.run, id.key(1), Incarnation(1), start.as_bytes());
+    let finding = Finding { label, len: start.len(), nodes: vec![NodeId(0), NodeId(1)], copies: 2 };
+    let found = (!start.is_empty()).then_some((1, finding)).into_iter().collect();
+    let (mut writer, _) = Writer::new(id, 0, found, agent.view()).unwrap();
+    writer.fetched.insert(1, Bytes::from(start).into());
+    writer.advance(&mut agent).unwrap();
+    assert_eq!(writer.extent, 6);
+    (writer, agent)
+}
+
+/// The block of the second frame, once the caller has sent `tokens` from token `first` on.
+fn sent_inside_a_kept_frame(start: &'static str, first: u64, tokens: &'static str) -> Result<Bytes, Failure> {
+    let (mut writer, mut agent) = inside_a_kept_frame(start);
+    // What it has adopted is stored.
+    writer.copies.drop_before(2);
+    writer.begin(first);
+    writer.push(Bytes::from(tokens).into());
+    writer.advance(&mut agent).map(|()| writer.copies.tokens(1).unwrap().bytes)
+}
+
+#[test]
+fn a_source_that_goes_on_inside_a_kept_frame_keeps_its_start() {
+    assert_eq!(sent_inside_a_kept_frame("le", 6, "ft"), Ok("left".into()));
+    assert_eq!(sent_inside_a_kept_frame("le", 4, "left"), Ok("left".into()));
+    assert_eq!(sent_inside_a_kept_frame("le", 4, "lift"), Err(Failure::Different { first: 4, end: 6 }));
+}
+
+#[test]
+fn nothing_takes_the_place_of_a_start_that_only_absent_nodes_have() {
+    for found in ["", "l"] {
+        assert!(matches!(sent_inside_a_kept_frame(found, 6, "ft"), Err(Failure::Refused(_))));
+        assert_eq!(sent_inside_a_kept_frame(found, 4, "lift"), Err(Failure::Released { end: 6 }));
+    }
+}
+
+#[test]
+fn a_fill_puts_no_zeros_over_the_start_of_a_kept_frame() {
+    for (found, block) in [("le", Some("le\0\0".into())), ("", None)] {
+        let (mut writer, mut agent) = inside_a_kept_frame(found);
+        writer.fill(&mut agent, 8, 1 << 20);
+        assert_eq!((writer.extent, writer.copies.tokens(1).map(|it| it.bytes)), (8, block));
+    }
 }
