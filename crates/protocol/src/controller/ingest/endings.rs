@@ -53,8 +53,12 @@ impl Ingest {
         if !seen.clients_have_reported_since(since) {
             return wait_for(Cause::Clients);
         }
-        check_all_is_read(seen, &seen.acknowledged_inputs(run))?;
         let Some(stored) = self.stored_since(seen, since) else {
+            // Reports lag, so they only give the least that is unread.
+            if let Err(unknown) = self.check_poll_is_timely(seen, since) {
+                check_all_is_read(seen, &seen.acknowledged_inputs(run))
+                    .map_err(|unread| format!("{unread}; there may be more, as {unknown}"))?;
+            }
             return self.await_inventory_poll(seen, since);
         };
         check_all_is_read(seen, &stored)?;

@@ -114,18 +114,24 @@ mod tests {
     }
 
     impl Stop {
-        /// The nodes have said once that they hold nothing.
-        fn after_first_poll() -> Stop {
+        /// The leader knows of so many acknowledged tokens.
+        fn new(acknowledged: u64) -> Stop {
             let mut view = View { roster: fixture::view().roster, ..fixture::view_with_sources(1, 100) };
+            view.sources.edit(view.version())[0].acknowledged = acknowledged;
             view.subscriptions.edit(view.version()).push(Subscription::of_first_reader(0, 0));
             let origin = Origin { client: 1, version: view.version(), run: view.run_id() };
             let pending =
                 Pending::new(Time::ZERO, Link::Caller(9), 1, origin, Request::Stop { discard_unread: false });
-            let mut stop = Stop {
+            Stop {
                 ingest: Ingest::new(Time::ZERO, &view, DealLog::default()),
                 scene: Scene::new(view),
                 pending,
-            };
+            }
+        }
+
+        /// The nodes have said once that they hold nothing.
+        fn after_first_poll() -> Stop {
+            let mut stop = Stop::new(0);
             assert_eq!((stop.may_act(), stop.pending.holds_input), (Ok(false), false));
             assert_eq!((stop.poll(0), stop.pending.holds_input), (Ok(false), true));
             stop
@@ -164,6 +170,22 @@ mod tests {
             assert_eq!(stop.may_act(), Ok(false));
         }
         assert_eq!(stop.poll(0), Ok(true));
+    }
+
+    #[test]
+    fn a_refusal_counts_the_tokens_that_no_source_has_reported_yet() {
+        let mut stop = Stop::new(4);
+        assert_eq!(stop.may_act(), Ok(false));
+        assert!(stop.poll(8).unwrap_err().to_string().starts_with("8 tokens of `y` have not been read"));
+    }
+
+    #[test]
+    fn if_the_nodes_do_not_answer_a_refusal_says_that_its_count_is_the_least() {
+        let mut stop = Stop::new(4);
+        assert_eq!(stop.may_act(), Ok(false));
+        stop.scene.now += ms(10_000);
+        let refusal = stop.may_act().unwrap_err().to_string();
+        assert!(refusal.starts_with("4 tokens of `y`") && refusal.contains("there may be more"), "{refusal}");
     }
 
     #[test]
