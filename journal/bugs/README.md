@@ -59,6 +59,18 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [A477](A477-one-beam-spliced-onto-another.md) | `feed` and `reprocess` spliced one DADA beam onto another, or dropped it | with its test | [test_files_that_continue.py](../../tests/formats/test_files_that_continue.py) | An overlap is read when the files are opened |
+| [A476](A476-two-vdif-scans-are-joined.md) | `reprocess` joined separate VDIF scans | with its test | [test_files_that_continue.py](../../tests/formats/test_files_that_continue.py) | None |
+| [A482](A482-a-guppi-file-of-one-block.md) | `reprocess` did not join a last GUPPI file of one block | with its test | [test_files_that_continue.py](../../tests/formats/test_files_that_continue.py) | None |
+| [A484](A484-a-line-moves-by-half-a-channel.md) | `reprocess` moved a line by half a channel | with its test | [test_files_that_continue.py](../../tests/formats/test_files_that_continue.py) | Some recorders' files need `-D frequency` |
+| [A480](A480-resume-after-a-killed-force.md) | `--resume` after a killed `--force` kept the old program's files | with its test | [test_reprocess_resume.py](../../tests/formats/test_reprocess_resume.py) | None |
+| [A405](A405-resume-keeps-stale-files.md) | `reprocess --resume` kept a short or stale output | with its test | [test_reprocess_resume.py](../../tests/formats/test_reprocess_resume.py) | `--resume` refuses the files of earlier releases. One more sync for each output |
+| [A466](A466-withheld-tokens-are-published.md) | `reprocess --on-cluster` published withheld tokens as zeros | with its test | [test_reprocess_resume.py](../../tests/formats/test_reprocess_resume.py) | None |
+| [B479](B479-the-file-of-a-forgotten-guest.md) | `read` continued a forgotten guest's file, and threw the new guest's output away | with its test | [test_files_that_continue.py](../../tests/formats/test_files_that_continue.py) | One more key in a provenance |
+| [B467](B467-a-burst-before-a-withheld-token.md) | The trigger dropped a burst just before a withheld token | with its test | [mod.rs](../../crates/client/src/candidates/mod.rs) | None |
+| [F485](F485-two-scans-of-one-source.md) | `reprocess` refused two scans of one source | with its test | [test_files_that_continue.py](../../tests/formats/test_files_that_continue.py) | None |
+| [F444](F444-a-recording-taken-for-a-pattern.md) | `reprocess` took `{beam}` in a recording's name for the pattern | with its test | [test_files_that_continue.py](../../tests/formats/test_files_that_continue.py) | None |
+| [F443](F443-a-refused-stop-counts-too-few.md) | A refused `stop` could state too few unread tokens | with its test | [mod.rs](../../crates/protocol/src/controller/ingest/mod.rs) | While too many nodes are silent, the refusal takes 10 s |
 | [A261](A261-unheard-acknowledgements-are-written-over.md) | A successor wrote over acknowledged tokens that the leader never heard of | with its test | [lost.rs](../../crates/sim/tests/main/lost.rs) | Protocol. After two lost disks, a dead source's successor waits for `give-up` |
 | [A262](A262-given-up-frames-lengthen-a-stream.md) | Frames that were given up could lengthen a stream | with its test | [lost.rs](../../crates/sim/tests/main/lost.rs) | None |
 | [B301](B301-a-removal-ends-at-a-lost-block.md) | A plain `remove` could end an output at a lost block | with its test | [lost.rs](../../crates/sim/tests/main/lost.rs) | None |

@@ -31,7 +31,10 @@ def record(shell):
 
 
 def files(folder):
-    return {str(it.relative_to(folder)): it.read_bytes() for it in folder.rglob("*") if it.is_file()}
+    """All but the provenance of a file that is there."""
+    paths = {it for it in folder.rglob("*") if it.is_file()}
+    paths -= {it.with_name(f".{it.name}.retune") for it in paths}
+    return {str(it.relative_to(folder)): it.read_bytes() for it in paths}
 
 
 @pytest.mark.parametrize("where", ["", "--on-cluster"])

@@ -26,6 +26,7 @@ mod recording;
 mod sigproc;
 mod sky;
 pub mod spead;
+pub mod stretch;
 mod time;
 pub mod vdif;
 

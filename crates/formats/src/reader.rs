@@ -55,11 +55,6 @@ impl Reader {
         })
     }
 
-    /// Whether [`Reader::open`] takes a file of this format together with others.
-    pub fn can_join(path: &Path) -> bool {
-        JOINED.into_iter().any(|it| has_extension(path, it))
-    }
-
     /// The numbers below `count`, if tokens of this shape can be counted.
     pub fn count(count: u64, shape: &Shape) -> Option<Reader> {
         (*shape == Shape::new(Elem::U64, &[])).then_some(Reader::Count(count))

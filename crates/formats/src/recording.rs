@@ -10,6 +10,7 @@ use jiff::Timestamp;
 use retune_graph::{ChannelOrder, DeclaredBand, Shape};
 
 use crate::error::on_file;
+use crate::stretch::Stretch;
 use crate::{Error, Observation, Packed, Problem, Stated};
 
 /// The files of one observation. Any number of threads may read them at once.
@@ -32,6 +33,8 @@ pub struct Contents {
     pub place: Option<(String, u64)>,
     /// The same in the headers' own terms, which also places a file that is too short to show its rate.
     pub counter: Option<Counter>,
+    /// Which other files these may be joined to without being asked.
+    pub stretch: Option<Stretch>,
     /// What the headers have that says that the band is not an upper sideband, such as "a negative BW".
     pub unusual_band: Option<&'static str>,
     /// Whether the channels fall, or the band is a lower sideband, if the headers say.
@@ -76,7 +79,13 @@ pub struct Counter {
 impl Contents {
     /// When the first token was taken, if the headers say.
     pub fn first_time(&self) -> Option<Timestamp> {
-        let sample_rate = self.stated.sample_rate.or((self.tokens_since_start == 0).then_some(1.0))?;
+        self.first_time_at(None)
+    }
+
+    /// The same, if the user may have given a rate of tokens that overrules the headers'.
+    pub fn first_time_at(&self, rate: Option<f64>) -> Option<Timestamp> {
+        let sample_rate =
+            rate.or(self.stated.sample_rate).or((self.tokens_since_start == 0).then_some(1.0))?;
         let observation = Observation { sample_rate, frequency: 0.0, start: self.stated.start? };
         Some(observation.time(self.tokens_since_start as f64))
     }

@@ -77,6 +77,12 @@ impl DeclaredBand {
         self.order.unwrap_or(ChannelOrder::Fft)
     }
 
+    /// By how many hertz the mean of so many channels' frequencies lies above the middle.
+    pub fn mean_above_middle(&self, channels: usize) -> f64 {
+        let offsets = (0..channels).map(|it| self.channel_order().offset(self.sideband, it, channels));
+        offsets.sum::<f64>() / channels as f64 * (self.width / channels as f64)
+    }
+
     /// In the middle of a channel, in hertz, if the whole band has so many.
     pub fn frequency(&self, channel: usize, channels: usize) -> f64 {
         self.middle

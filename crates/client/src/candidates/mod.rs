@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use retune_formats::{DISPERSION_CONSTANT, Stated, Timing};
 use retune_graph::{Graph, Position, StreamId};
+use retune_protocol::Touch;
 use retune_stages::chain::{BurstSearch, Event, EventKind};
 use serde::{Deserialize, Serialize};
 
@@ -111,10 +112,16 @@ impl CandidateFinder {
         })
     }
 
-    /// Takes the next whole tokens of events.
+    /// Takes the next whole tokens of events. Withheld ones judge nothing, so what was left to them is returned as it was seen.
     pub fn push(&mut self, delivery: &Delivery) -> Findings {
         let (tokens, mut found) =
             (delivery.bytes.chunks(self.graph[self.events].shape.bytes()), Findings::default());
+        if delivery.touch == Some(Touch::Withheld) {
+            found.candidates = self.take_pending(Position(u64::MAX));
+            self.early.clear();
+            self.next_output = delivery.first + delivery.count;
+            return found;
+        }
         for (output, token) in (delivery.first..).zip(tokens) {
             self.next_output = output + 1;
             let [newest, before] = self.search.events(output, token).map(|events| {
@@ -234,4 +241,41 @@ fn no_search(graph: &Graph, output: &str, stream: StreamId) -> Error {
         ),
         None => format!("`{output}` holds no events of a burst search: those come from a `bursts` stage"),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use retune_protocol::Epoch;
+
+    use super::*;
+
+    #[test]
+    fn a_burst_that_was_left_to_a_withheld_token_is_returned() {
+        let sizes = [("antennas", 8), ("channels", 64), ("beams", 8), ("integrate", 16), ("trials", 200)];
+        let program = concat!(env!("CARGO_MANIFEST_DIR"), "/../../programs/frb.toml");
+        let loaded = retune_stages::load(program, sizes.map(|(name, it)| (name.into(), it.to_string())));
+        let graph = Arc::new(loaded.unwrap().graph);
+        let events = graph.outputs[0].stream;
+        let mut finder = CandidateFinder {
+            search: BurstSearch::of(&graph, events).unwrap(),
+            graph: graph.clone(),
+            events,
+            stated: Stated::default(),
+            threshold: DEFAULT_THRESHOLD,
+            next_output: 0,
+            pending: vec![],
+            early: vec![],
+        };
+        let mut push = |first, event: [f32; 5], touch| {
+            let mut bytes = event.map(f32::to_le_bytes).concat();
+            bytes.resize(graph[events].shape.bytes(), 0);
+            let found =
+                finder.push(&Delivery { first, count: 1, bytes: bytes.into(), epoch: Epoch(1), touch });
+            Vec::from_iter(found.candidates.iter().map(|it| it.time))
+        };
+        let sweep = [1.0, 150.0, -60.0, 60.0, 2.0];
+        assert!(push(3, sweep, None).is_empty());
+        assert_eq!(push(4, [0.0; 5], Some(Touch::Withheld)), [4 * HOP - 60]);
+        assert!(push(5, [0.0; 5], None).is_empty());
+    }
 }

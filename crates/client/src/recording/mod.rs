@@ -145,11 +145,13 @@ impl Recording {
         let client = &client.for_run(run);
         let (run, slice) = (run.to_string(), options.slice.clone());
         let target = Target::new(&graph, output, &slice, path, format)?;
+        let (number, _) = find_output(&graph, output)?;
         // The provenance of the first file stands for all.
         let path = target.paths()[0];
         let ours = |first| Provenance {
             run: run.clone(),
             output: output.into(),
+            output_number: Some(number),
             first,
             slice: slice.clone(),
             fingerprint: None,
@@ -160,7 +162,10 @@ impl Recording {
         };
 
         let locks = target.lock()?;
-        let is_ours = |found: &Provenance| found.run == run && found.output == output && found.slice == slice;
+        let is_ours = |found: &Provenance| {
+            let is_same_output = found.output == output && found.output_number.is_none_or(|it| it == number);
+            found.run == run && is_same_output && found.slice == slice
+        };
         let found = match Provenance::read(path)? {
             _ if locks.iter().all(Lock::is_file_empty) => None,
             Some(found) if is_ours(&found) && !target.matches(&found)? => None,
@@ -188,7 +193,7 @@ impl Recording {
                 (consumer, target.create(&locks, first)?, ours(first))
             }
         };
-        provenance.synced = sink.synced()?;
+        (provenance.output_number, provenance.synced) = (Some(number), sink.synced()?);
         provenance.write(path)?;
         let first = provenance.first;
         provenance.fingerprint.take_if(|_| consumer.position() == first);

@@ -24,6 +24,8 @@ const OWN_LEVELS: &str = "own-levels:";
 pub(super) struct Provenance {
     pub run: String,
     pub output: String,
+    /// The output's number, since a run may use a name again. Earlier releases did not write it.
+    pub output_number: Option<usize>,
     /// The number of the file's first token.
     pub first: u64,
     pub slice: Slice,

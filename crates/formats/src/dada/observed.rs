@@ -17,6 +17,7 @@ pub(super) struct Observed {
     pub unusual_band: Option<&'static str>,
     pub bandwidth: Option<f64>,
     pub source: Option<String>,
+    pub beam: Option<String>,
 }
 
 impl Observed {
@@ -41,7 +42,8 @@ impl Observed {
         } else {
             None
         };
-        Ok(Observed { stated, unusual_band, bandwidth, source: header.text("SOURCE").map(String::from) })
+        let [source, beam] = ["SOURCE", "BEAM"].map(|key| header.text(key).map(String::from));
+        Ok(Observed { stated, unusual_band, bandwidth, source, beam })
     }
 }
 

@@ -12,7 +12,11 @@ use super::layout::Layout;
 use super::observed::Observed;
 use crate::error::on_file;
 use crate::recording::{Contents, Recording, read_at};
+use crate::stretch::Stretch;
 use crate::{Error, Problem};
+
+/// An overlap is compared in pieces of this size.
+const COMPARED_BYTES: usize = 1 << 20;
 
 /// Any number of threads may read it at once.
 #[derive(Debug)]
@@ -32,45 +36,79 @@ struct Segment {
     bytes: Range<u64>,
     /// How many bytes follow that an interrupted recording had not committed.
     uncommitted_bytes: u64,
+    /// Whether it has `FILE_NUMBER 0`.
+    is_first_file: bool,
     observed: Observed,
     layout: Layout,
 }
 
 impl Segment {
-    fn is_like(&self, other: &Segment) -> bool {
-        self.observed == other.observed && self.layout == other.layout
+    /// Refuses `self` unless it is of the same stream as `last`, and begins within that or at its end.
+    fn check_continues(&self, last: &Segment) -> Result<(), Error> {
+        let other = last.path.display();
+        let problem = if self.observed != last.observed || self.layout != last.layout {
+            format!("it is of another observation or beam than {other}")
+        } else if self.bytes.start == last.bytes.start {
+            format!("it begins at the same OBS_OFFSET as {other}")
+        } else if self.bytes.start > last.bytes.end {
+            format!("{} bytes are missing between {other} and it", self.bytes.start - last.bytes.end)
+        } else if self.has_same_overlap(last)? {
+            return Ok(());
+        } else {
+            format!("it overlaps {other}, but has other samples there, so it is of another recording")
+        };
+        Err(Error { path: self.path.clone(), problem: Problem::Unfit(problem) })
+    }
+
+    fn has_same_overlap(&self, other: &Segment) -> Result<bool, Error> {
+        let shared = overlap(&self.bytes, &other.bytes).unwrap_or_default();
+        for start in shared.clone().step_by(COMPARED_BYTES) {
+            let read = |segment: &Segment| {
+                let mut bytes = vec![0; COMPARED_BYTES.min((shared.end - start) as usize)];
+                segment.read(start, &mut bytes).map(|()| bytes)
+            };
+            if read(self)? != read(other)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// `start` is counted from the start of the observation.
+    fn read(&self, start: u64, into: &mut [u8]) -> Result<(), Error> {
+        read_at(&self.path, self.offset + start - self.bytes.start, into)
     }
 }
 
 impl Reader {
-    /// The files may be in any order, and may overlap. A first or last sample that is not whole is left out.
+    /// The files may be in any order, and may overlap with the same bytes. A first or last sample that is not whole is left out.
     pub fn open(paths: &[impl AsRef<Path>], shape: &Shape) -> Result<Reader, Error> {
-        let mut segments = Vec::new();
+        let (mut found, mut segments) = (Vec::new(), Vec::<Segment>::new());
         for path in paths.iter().map(AsRef::as_ref) {
-            on_file(path, || find_segments(path, shape, &mut segments))?;
+            on_file(path, || find_segments(path, shape, &mut found))?;
         }
-        segments.sort_by_key(|segment| segment.bytes.start);
-        // Each is about to be cut off where the next begins, which would lose all that lies beyond a shorter one.
-        segments.dedup_by(|after, before| {
-            let is_within = before.bytes.start < after.bytes.start && after.bytes.end < before.bytes.end;
-            is_within && after.is_like(before)
-        });
-        for next in 1..segments.len() {
-            let [before, after] = &mut segments[next - 1..=next] else { unreachable!("these are two") };
-            let other = before.path.display();
-            let problem = if !after.is_like(before) {
-                format!("it is of another observation than {other}")
-            } else if after.bytes.start == before.bytes.start {
-                format!("it begins at the same OBS_OFFSET as {other}")
-            } else if after.bytes.start > before.bytes.end {
-                format!("{} bytes are missing between {other} and it", after.bytes.start - before.bytes.end)
-            } else {
-                before.bytes.end = after.bytes.start;
-                continue;
-            };
-            return Err(Error { path: after.path.clone(), problem: Problem::Unfit(problem) });
+        found.sort_by_key(|segment| segment.bytes.start);
+        for segment in found {
+            if let Some(last) = segments.last_mut() {
+                segment.check_continues(last)?;
+                if segment.bytes.end < last.bytes.end {
+                    continue;
+                }
+                last.bytes.end = segment.bytes.start;
+            }
+            segments.push(segment);
         }
         Ok(Reader { segments, token_bytes: shape.bytes() as u64 })
+    }
+
+    fn stretch(&self) -> Option<Stretch> {
+        let (first, last) = self.segments.first().zip(self.segments.last())?;
+        let Observed { stated, bandwidth, source, beam, .. } = &first.observed;
+        stated.start.map(|_| Stretch {
+            stream: format!("DADA {} {:?}", stated.observation_name(), (bandwidth, source, beam)),
+            span: first.bytes.start..last.bytes.end,
+            is_first_file: first.is_first_file,
+        })
     }
 
     /// From the first whole block on. A recorder may cut its files anywhere, and `OBS_OFFSET` counts from a sample's start.
@@ -106,6 +144,7 @@ impl Reader {
             tokens_since_start: bytes.start / self.token_bytes,
             source_name: first.and_then(|it| it.observed.source.clone()),
             place: Some((stated.observation_name(), bytes.start / self.token_bytes)),
+            stretch: self.stretch(),
             unusual_band: first.and_then(|it| it.observed.unusual_band),
             is_inverted: bandwidth.map(|it| it < 0.0),
             bandwidth,
@@ -125,8 +164,7 @@ impl Reader {
         for segment in &self.segments[self.segments.partition_point(|segment| segment.bytes.end <= start)..] {
             let Some(shared) = overlap(&segment.bytes, &wanted) else { break };
             let into = &mut into[(shared.start - start) as usize..(shared.end - start) as usize];
-            let offset = segment.offset + shared.start - segment.bytes.start;
-            read_at(&segment.path, offset, into)?;
+            segment.read(shared.start, into)?;
         }
         Ok(())
     }
@@ -179,8 +217,17 @@ fn find_segments(path: &Path, shape: &Shape, segments: &mut Vec<Segment>) -> Res
         }
         if len > 0 {
             let start = offset_in_observation(&header)?;
-            let bytes = start..start + len;
-            segments.push(Segment { path: path.into(), offset, bytes, uncommitted_bytes, observed, layout });
+            let (path, bytes) = (path.into(), start..start + len);
+            let is_first_file = header.text("FILE_NUMBER").is_some_and(|it| it.parse() == Ok(0u64));
+            segments.push(Segment {
+                path,
+                offset,
+                bytes,
+                uncommitted_bytes,
+                is_first_file,
+                observed,
+                layout,
+            });
         }
         offset += len + uncommitted_bytes;
         if offset == file_bytes {

@@ -13,6 +13,7 @@ use retune_strided::{self as strided, Axis};
 use super::header::{Format, Header, SECTOR_BYTES, is_blank_from};
 use crate::error::on_file;
 use crate::recording::{Contents, Counter, Recording, expect_token, unfit};
+use crate::stretch::Stretch;
 use crate::{Error, Problem};
 
 const CELL_BYTES: usize = 2;
@@ -117,6 +118,15 @@ impl Reader {
         let since_start = reader.place_blocks(paths.len())?;
         let (holes, mut stated) = (reader.holes(), reader.format.stated);
         let place = since_start.map(|it| (stated.observation_name(), it));
+        let stretch = stated.start.map(|_| Stretch {
+            stream: format!(
+                "GUPPI {} {:?}",
+                stated.observation_name(),
+                (reader.format.bandwidth, &scan.source_name)
+            ),
+            span: reader.blocks[0].index..reader.blocks[reader.blocks.len() - 1].index + 1,
+            is_first_file: false,
+        });
         stated.start.take_if(|_| since_start.is_none());
         let contents = Contents {
             tokens: reader.blocks.last().map_or(0, |it| it.tokens.end),
@@ -126,6 +136,7 @@ impl Reader {
             source_name: scan.source_name,
             place,
             counter: Some(reader.counter()),
+            stretch,
             is_inverted,
             has_inverted_channels: is_inverted == Some(true),
             unusual_band: (is_inverted == Some(true)).then_some("a negative OBSBW"),

@@ -1,6 +1,7 @@
 //! `retune reprocess`
 
 mod product;
+mod recipe;
 mod recordings;
 
 use std::collections::BTreeSet;
@@ -10,15 +11,16 @@ use futures_util::future::try_join_all;
 use indicatif::ProgressBar;
 use miette::{IntoDiagnostic, Result, WrapErr, bail, ensure};
 use retune_client::{
-    Client, ConsumerOptions, DEFAULT_SUBSCRIPTION, Format, OutputFiles, Recording, SubmitOptions,
+    Client, ConsumerOptions, DEFAULT_SUBSCRIPTION, Error, Format, OutputFiles, Recording, RecordingEvent,
+    SubmitOptions,
 };
-use retune_formats::beam_files::Kind;
-use retune_formats::overwrite::holds_data;
+use retune_formats::beam_files::{BEAM, Kind};
 use retune_formats::{Reader, Source, Stated};
-use retune_graph::{Part, Position, TableId};
+use retune_graph::{CHANNEL, Part, Position, TableId};
 use retune_stages::{Loaded, expected_of};
 
 use self::product::{Draft, Product};
+use self::recipe::Recipe;
 use self::recordings::{Observed, observations};
 use super::feed::Feed;
 use crate::cluster::ClusterArgs;
@@ -52,9 +54,9 @@ pub struct Reprocess {
     // RETUNE_CLUSTER may name the telescope's. Turn it on if one machine's cores are the limit. See journal/reprocessing.md.
     #[arg(long, conflicts_with = "threads")]
     on_cluster: bool,
-    /// Leave out the observations whose files are all there, as after an interruption
-    // Saves their time. Off because those files may be another program's. Turn it on to repeat the same command.
-    // See journal/reprocessing.md.
+    /// Keep the files that this very command has made, as after an interruption, and make the others again
+    // Saves their time. Off because it overwrites what `reprocess` has made with another program. Turn it on to repeat
+    // a command. See journal/files-that-continue.md.
     #[arg(long, conflicts_with = "force")]
     resume: bool,
     /// Overwrite the files that are there
@@ -127,20 +129,26 @@ impl Reprocess {
                     file.display()
                 );
             }
-            // A killed command leaves empty files, and an output with no tokens still has a header.
-            if self.resume && files().all(|file| file.metadata().is_ok_and(|it| it.len() > 0)) {
+            let mut kept = products.iter().filter(|it| !self.overwrites(it));
+            if self.resume && products.iter().all(Product::is_made) {
                 note!("note: {} is left out, since its files are there", observed.name());
-            } else if let Some(file) = files().find(|it| !self.force && !self.resume && holds_data(it)) {
-                bail!(
-                    help = "add --resume to go on after an interruption, or --force to overwrite it",
-                    "{} already exists",
-                    file.display()
-                );
+            } else if let Some(file) = kept.find_map(Product::occupied) {
+                let help = match self.resume {
+                    true => {
+                        "nothing shows that `reprocess` made it, so move it, or give --force in place of --resume"
+                    }
+                    false => "add --resume to go on after an interruption, or --force to overwrite it",
+                };
+                bail!(help = help, "{} already exists", file.display());
             } else {
                 jobs.push(Job { observed, products });
             }
         }
         Ok(jobs)
+    }
+
+    fn overwrites(&self, product: &Product) -> bool {
+        self.force || (self.resume && product.is_reprocessed())
     }
 
     fn is_set(&self, parameter: &str) -> bool {
@@ -159,8 +167,21 @@ impl Reprocess {
 
     /// The program, with those of the headers' values for which it has parameters.
     fn load(&self, observed: &Observed, plain: &Loaded) -> Result<Loaded> {
+        let loaded = self.load_with(observed.stated, plain)?;
+        let input = &loaded.graph[loaded.graph.inputs[0].stream];
+        let channels = input.shape.axis(CHANNEL).map_or(1, |it| input.shape.axes[it].len);
+        // A header gives the mean of the channels, but in some orders the band's middle is that of one channel.
+        match input.band.map(|band| band.mean_above_middle(channels)).filter(|&it| it != 0.0) {
+            Some(shift) => {
+                let frequency = observed.stated.frequency.map(|mean| mean - shift);
+                self.load_with(Stated { frequency, ..observed.stated }, plain)
+            }
+            None => Ok(loaded),
+        }
+    }
+
+    fn load_with(&self, Stated { sample_rate, frequency, start }: Stated, plain: &Loaded) -> Result<Loaded> {
         let parameters = plain.program.parameters()?;
-        let Stated { sample_rate, frequency, start } = observed.stated;
         let has = |name| parameters.real(name).is_some();
         let found = [
             ("sample_rate", sample_rate.filter(|_| has("sample_rate")).map(|it| it.to_string())),
@@ -184,6 +205,7 @@ impl Reprocess {
 
     fn products(&self, observed: &Observed, plain: &Loaded) -> Result<Vec<Product>> {
         let loaded = self.load(observed, plain)?;
+        let recipe = Recipe::new(&loaded, &observed.paths).into_diagnostic()?.with(&self.flags);
         let (graph, inputs) = (&loaded.graph, self.inputs(observed, &loaded)?);
         let own = Stated::of(&loaded.program)?;
         let (mut stated, mut source) = (self.labels(observed, own), Source::of(&loaded.program)?);
@@ -196,9 +218,18 @@ impl Reprocess {
         let name = observed.source_name.as_deref().and_then(|it| Source::parse_name(it).ok());
         source.name = name.filter(|_| !self.is_set("source_name")).or(source.name);
         let product = |(output, pattern): &(String, String)| {
+            let is_in_one_folder =
+                Path::new(pattern).parent().is_some_and(|it| !it.to_string_lossy().contains(BEAM));
+            ensure!(is_in_one_folder, "{BEAM} must be in the name of the file, and not of a folder");
             let path = PathBuf::from(pattern.replace(NAME, &observed.name()));
             expect_extension(Path::new(path.file_name().unwrap_or_default()), &["npy", "fil", "dada"])?;
             let format = match Kind::of(&path) {
+                Some(_) if pattern.contains(NAME) && observed.name().contains(BEAM) => {
+                    bail!(
+                        help = "rename the recording",
+                        "{BEAM} in its name would be taken for a beam's number"
+                    )
+                }
                 Some(kind) => self.filterbank.format(
                     kind,
                     ObservationArgs::default().observation(stated)?,
@@ -206,7 +237,7 @@ impl Reprocess {
                 )?,
                 None => Format::Npy,
             };
-            Product::new(graph, output, path, format)
+            Product::new(graph, output, path, format, recipe.clone())
         };
         self.outputs.iter().map(product).collect()
     }
@@ -214,7 +245,7 @@ impl Reprocess {
     fn work(&self, job: &Job, cluster: &ClusterArgs, bar: &ProgressBar) -> Result<()> {
         let loaded = self.load(&job.observed, &self.program.load()?)?;
         let drafts =
-            job.products.iter().map(|it| it.begin(self.force || self.resume)).collect::<Result<Vec<_>>>()?;
+            job.products.iter().map(|it| it.begin(self.overwrites(it))).collect::<Result<Vec<_>>>()?;
         let before = bar.position();
         let progress = |done: u64, all: u64| {
             bar.set_position(before + (job.observed.bytes as f64 * done as f64 / all.max(1) as f64) as u64)
@@ -266,11 +297,21 @@ impl Reprocess {
         let record = async |draft: &Draft<'_>| {
             let (Product { output, format, .. }, options) = (draft.product, ConsumerOptions::default());
             let recording = Recording::to_file(&client, output, options, &draft.path, format.clone(), false);
-            recording.await?.run(|_| Ok(())).await
+            recording.await?.run(refuse_inexact).await
         };
         let recordings = async { try_join_all(drafts.iter().map(record)).await.into_diagnostic() };
         let result = tokio::try_join!(feed.send(client.clone(), |_| bar.clone()), recordings);
         let stopped = client.stop_discarding_unread().await.into_diagnostic();
         result.and(stopped)
+    }
+}
+
+/// The recordings still have every sample, so no file is published that a loss or a fill has touched.
+fn refuse_inexact(event: RecordingEvent) -> Result<(), Error> {
+    match event {
+        RecordingEvent::Written { .. } => Ok(()),
+        _ => Err(Error::Invalid(
+            "some of its input was lost or filled with zeros in the cluster; repeat the command with --resume".into(),
+        )),
     }
 }

@@ -1,16 +1,16 @@
 //! The files of one output of one observation. They get their names only when they are whole.
 
 use std::fs;
-use std::io::ErrorKind;
-use std::path::{Path, PathBuf};
+use std::io;
+use std::path::PathBuf;
 
-use miette::{IntoDiagnostic, Result, WrapErr, ensure};
+use miette::{IntoDiagnostic, Result, WrapErr};
 use retune_client::{Format, OutputFiles};
-use retune_formats::beam_files::BEAM;
-use retune_formats::durable::sync_folder;
-use retune_formats::overwrite::{Lock, remove_provenance};
+use retune_formats::durable::{replace_through, sync_folder};
+use retune_formats::overwrite::{Lock, holds_data, provenance_path, remove_provenance};
 use retune_graph::Graph;
 
+use super::recipe::{Recipe, provenance_of};
 use crate::overwrite::claim;
 
 pub struct Product {
@@ -18,16 +18,37 @@ pub struct Product {
     pub format: Format,
     /// With `{beam}`, if there is a file for each.
     path: PathBuf,
+    /// The provenance of the first stands for all.
     pub files: Vec<PathBuf>,
+    recipe: Recipe,
 }
 
 impl Product {
-    pub fn new(graph: &Graph, output: &str, path: PathBuf, format: Format) -> Result<Product> {
-        let is_in_one_folder = path.parent().is_some_and(|it| !it.to_string_lossy().contains(BEAM));
-        ensure!(is_in_one_folder, "{BEAM} must be in the name of the file, and not of a folder");
+    pub fn new(
+        graph: &Graph,
+        output: &str,
+        path: PathBuf,
+        format: Format,
+        recipe: Recipe,
+    ) -> Result<Product> {
         let files = OutputFiles::new(graph, output, &path, format.clone()).into_diagnostic()?;
         let files = files.paths().into_iter().map(PathBuf::from).collect();
-        Ok(Product { output: output.into(), format, path, files })
+        let recipe = recipe.with((output, &format));
+        Ok(Product { output: output.into(), format, path, files, recipe })
+    }
+
+    /// Whether its files are there, just as its recipe made them.
+    pub fn is_made(&self) -> bool {
+        self.recipe.provenance(&self.files).is_ok_and(|it| Some(it) == provenance_of(&self.files[0]))
+    }
+
+    /// Whether `reprocess` has made any files that are there, from whatever recipe.
+    pub fn is_reprocessed(&self) -> bool {
+        provenance_of(&self.files[0]).is_some()
+    }
+
+    pub fn occupied(&self) -> Option<&PathBuf> {
+        self.files.iter().find(|it| holds_data(it))
     }
 
     /// Clears away the draft of a command that was killed. Unless `overwrites`, it refuses a file that holds data.
@@ -57,14 +78,22 @@ pub struct Draft<'a> {
 
 impl Draft<'_> {
     pub fn publish(self) -> Result<()> {
-        let rename = |file: &Path| {
-            remove_provenance(file)?;
-            let draft = self.folder.join(file.file_name().ok_or(ErrorKind::InvalidFilename)?);
-            fs::rename(draft, file)
-        };
-        let renamed = self.product.files.iter().try_for_each(|file| rename(file));
-        let synced = renamed.and_then(|()| sync_folder(&self.product.path));
-        synced.into_diagnostic().wrap_err_with(|| format!("cannot write {}", self.product.path.display()))
+        self.rename()
+            .into_diagnostic()
+            .wrap_err_with(|| format!("cannot write {}", self.product.path.display()))
+    }
+
+    /// The provenance goes first. It then fits no files until all have their names, but shows whose they are.
+    fn rename(&self) -> io::Result<()> {
+        let Product { files, recipe, path, .. } = self.product;
+        let drafts =
+            Vec::from_iter(files.iter().map(|it| self.folder.join(it.file_name().unwrap_or_default())));
+        let provenance = recipe.provenance(&drafts)?;
+        let write = |draft: &_| fs::write(draft, provenance);
+        replace_through(&provenance_path(&drafts[0]), &provenance_path(&files[0]), write)?;
+        files[1..].iter().try_for_each(|file| remove_provenance(file))?;
+        drafts.iter().zip(files).try_for_each(|(draft, file)| fs::rename(draft, file))?;
+        sync_folder(path)
     }
 }
 
