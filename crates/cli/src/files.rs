@@ -17,7 +17,7 @@ use crate::program::assignment;
 use crate::replay::Replay;
 
 /// The usual name of the input that says which samples are real.
-pub const FLAGS: &str = "arrived";
+pub const FLAGS: &str = retune_client::USUAL_FLAGS;
 
 #[derive(clap::Args)]
 pub struct FileArgs {

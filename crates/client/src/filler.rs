@@ -12,7 +12,8 @@ use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use crate::driver::Driver;
-use crate::flags::prepare_fill;
+use crate::flags::{checked_parts, prepare_fill};
+use crate::record::SliceId;
 use crate::{Client, Error, Result, find_input};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -23,12 +24,22 @@ const MAX_UNACKNOWLEDGED_BYTES: usize = 1 << 30;
 
 impl Client {
     /// Has zeros recorded in place of the sources of `range`, or of the whole input, until each is opened again.
-    /// Nothing that was acknowledged changes.
+    /// Nothing that was acknowledged changes. It is refused if a flag calls one of those samples real.
     pub async fn declare_absent(&self, input: &str, range: Option<Rectangle>) -> Result<()> {
+        self.declare_all_absent(&[(input, range)]).await
+    }
+
+    /// The same for parts of several inputs, such as samples and their flags. Either all are filled, or none.
+    pub async fn declare_all_absent(&self, parts: &[(&str, Option<Rectangle>)]) -> Result<()> {
         let (run, graph) = self.run().await?;
-        let (input, shape) = find_input(&graph, input)?;
-        let range = range.unwrap_or_else(|| Rectangle::whole(shape));
-        self.for_run(run).order(Request::DeclareAbsent { input, range }).await
+        let slice = |(name, range): &(&str, Option<Rectangle>)| {
+            let (input, shape) = find_input(&graph, name)?;
+            let range = range.clone().unwrap_or_else(|| Rectangle::whole(shape));
+            let misfit = || Error::Invalid(format!("`{name}` is {shape}, which has no part {range}"));
+            range.fits(shape).then(|| SliceId { input, range: range.clone() }).ok_or_else(misfit)
+        };
+        let (client, slices) = (self.for_run(run), parts.iter().map(slice).collect::<Result<Vec<_>>>()?);
+        client.order(Request::DeclareAbsent(checked_parts(&client, &graph, &slices).await?)).await
     }
 
     /// Runs a filler for each absent source, if the controller at `address` leads. Two fillers of one source would

@@ -15,8 +15,8 @@ use crate::{Error, Result, Samples};
 /// The flags that samples will have. Without a file all are 0, since any sample may be lost.
 type Coming<'a> = Option<(&'a Samples, u64)>;
 
-/// The flags that a user's source must give as 0.
-pub(crate) struct MissingFlags {
+/// The flags that a user's source must give as 0, since a gateway or a feed has stored their samples as missing.
+pub(super) struct MissingFlags {
     pair: FlagPair,
     /// Those in the samples' blocks, as runs of rows with the number of the first. Runs with no 0 are left out.
     rows: VecDeque<(u64, Vec<u8>)>,
@@ -26,12 +26,12 @@ pub(crate) struct MissingFlags {
 
 impl FlagPair {
     /// Refuses to put samples under those `rows` of the stream's flags, if one would be called real and may not be.
-    /// `coming` has the flags of a file, and the row at which they begin.
+    /// `coming` has the flags of a file, and the row at which they begin. The flags must be those of one source.
     pub async fn check_ahead(&self, rows: Range<u64>, coming: Coming<'_>) -> Result<()> {
         let (view, input) = (self.client.view(), self.flags.input);
         let released = frame_tokens(&self.graph, input, view.marks.first_frame).start;
         let mut rows = self.within(rows.start.max(released)..rows.end, coming);
-        let fills = self.flags.source(&view).into_iter().flat_map(|it| view.sources[it].fills.ranges());
+        let fills = self.flags.overlapping(&view).flat_map(|it| view.sources[it].fills.ranges());
         for fill in Vec::from_iter(fills).into_iter().chain([u64::MAX..u64::MAX]) {
             let mut first = rows.start;
             if first < fill.start.min(rows.end) {
@@ -87,7 +87,7 @@ impl FlagPair {
     }
 
     /// For a user's source of flags, which begins at row `first`.
-    pub async fn missing_flags(&self, first: u64) -> Result<MissingFlags> {
+    pub(super) async fn missing_flags(&self, first: u64) -> Result<MissingFlags> {
         // Whatever ends such a source does so after its last sample, so this is asked before the samples are read.
         self.client.status().await?;
         let may_lose = self.may_lose_samples();
@@ -110,7 +110,7 @@ impl FlagPair {
     }
 
     /// Whether the samples' source may be one that states flags. If it is silent, it may only be paused.
-    fn may_lose_samples(&self) -> bool {
+    pub(super) fn may_lose_samples(&self) -> bool {
         let view = self.client.view();
         let record = self.samples.record(&view);
         let is_open = self.samples.source(&view).is_some_and(|it| view.sources[it].end.is_none());
@@ -124,13 +124,8 @@ impl MissingFlags {
         if self.first_unknown(first, flags).is_some() {
             *self = self.pair.missing_flags(first).await?;
         }
-        if self.first_over_a_fill(first, flags).is_some() {
-            // The reply brings the newest view, in which the samples' source may have ended the fill.
-            self.pair.client.status().await?;
-        }
-        let row = self.first_over_a_loss(first, flags).or(self.first_over_a_fill(first, flags));
         let stretch = self.pair.stretch();
-        match (row, self.first_unknown(first, flags)) {
+        match (self.first_over_a_loss(first, flags), self.first_unknown(first, flags)) {
             (Some(row), _) => Err(Error::FalseFlag { sample: row * stretch }),
             (None, Some(row)) => Err(Error::EarlyFlag { sample: row * stretch }),
             (None, None) => Ok(()),
@@ -138,20 +133,8 @@ impl MissingFlags {
     }
 
     fn first_unknown(&self, first: u64, flags: &[u8]) -> Option<u64> {
-        let from = self.unknown_from?;
-        self.real_rows(first, flags).find(|&number| number >= from)
-    }
-
-    /// The numbers of the rows that call any sample real.
-    fn real_rows(&self, first: u64, flags: &[u8]) -> impl Iterator<Item = u64> {
-        let rows = (first..).zip(flags.chunks(self.pair.width()));
-        rows.filter(|(_, row)| row.iter().any(|&it| it != 0)).map(|(number, _)| number)
-    }
-
-    /// A fill may have begun since the source opened, and its zeros may be yet to come.
-    fn first_over_a_fill(&self, first: u64, flags: &[u8]) -> Option<u64> {
-        let filled = self.pair.filled_rows(&self.pair.client.view());
-        self.real_rows(first, flags).find(|number| filled.iter().any(|it| it.contains(number)))
+        let (from, mut rows) = (self.unknown_from?, (first..).zip(flags.chunks(self.pair.width())));
+        rows.find(|&(number, row)| number >= from && row.iter().any(|&it| it != 0)).map(|it| it.0)
     }
 
     fn first_over_a_loss(&mut self, first: u64, flags: &[u8]) -> Option<u64> {

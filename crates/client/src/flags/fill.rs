@@ -1,60 +1,65 @@
 //! Keeps flags true while zeros stand in for an absent source.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
-use retune_graph::Rectangle;
-use retune_protocol::Source as StateMachine;
-use retune_protocol::view::{OPEN_END, SourceEntry};
-use tokio::time::sleep;
+use retune_graph::{Graph, Rectangle, Region, overlap};
+use retune_protocol::request::AbsentPart;
+use retune_protocol::view::{OPEN_END, SourceEntry, View};
+use retune_protocol::{Source as StateMachine, ViewVersion};
+use tokio::time::{sleep, timeout};
 
-use super::{FlagPair, FlagSink, Unstated};
+use super::{FlagPair, FlagSink, Unstated, flags_input};
 use crate::feed::Survey;
 use crate::record::{Record, SliceId};
 use crate::{Client, Error, Failure, Result, Source, find_input};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A filler that has waited so long for a source of flags says so.
+const USUAL_WAIT: Duration = Duration::from_secs(2);
 
-/// Refuses a fill of this part of the input `samples`, if the input `flags` already calls a sample real that would
-/// become a zero. If a gateway or a feed has made a slice's flags, the input that has those is meant.
-pub async fn check_fill(
-    client: &Client,
-    samples: &str,
-    range: &Rectangle,
-    flags: Option<usize>,
-) -> Result<()> {
-    let (graph, view) = (client.graph().await?, client.view());
-    let input = find_input(&graph, samples)?.0;
-    let parts = view.sources.iter().filter(|it| it.input == input && it.range.overlaps(range));
-    let mut parts = Vec::from_iter(parts.map(|it| it.range.clone()));
-    parts.extend(parts.is_empty().then(|| range.clone()));
-    let flags = flags.filter(|&flags| {
-        view.sources.iter().all(|it| it.input == input || Record::parse(&it.note).flags != Some(flags))
-    });
-    for slice in parts.into_iter().map(|range| SliceId { input, range }) {
-        let recorded = FlagPair::of_samples(client, &graph, &slice);
-        let is_recorded = recorded.is_some();
-        let Some(pair) = recorded.or_else(|| FlagPair::new(client, &graph, slice, flags?)) else {
-            continue;
-        };
-        let (rows, is_exact) = pair.rows_ahead().await?;
-        // The filler looks again at a recorded pair, and knows exactly where its samples end.
-        if is_exact || !is_recorded {
-            pair.check_ahead(rows, None).await?;
+/// The order that fills these `slices`. It is refused if a flag already calls a sample real that would become a zero.
+///
+/// If one input can stand for another, and nothing else is recorded for either, the order records that it has its flags.
+pub(crate) async fn checked_parts(client: &Client, graph: &Arc<Graph>, slices: &[SliceId]) -> Result<Vec<AbsentPart>> {
+    let (view, mut parts) = (client.view(), Vec::new());
+    let is_free = |flags: usize| view.sources.iter().all(|it| Record::parse(&it.note).flags != Some(flags));
+    for whole in slices {
+        let (input, shape) = (whole.input, &graph[graph.inputs[whole.input].stream].shape);
+        let mut ranges = Vec::from_iter(whole.overlapping(&view).map(|it| view.sources[it].range.clone()));
+        let is_tiled = ranges.iter().all(|it| whole.range.region(shape).contains(&it.region(shape)))
+            && ranges.iter().map(|it| it.elements(shape)).sum::<usize>() == whole.range.elements(shape);
+        if !is_tiled {
+            // It becomes a new source, or the controller says why it cannot.
+            ranges = vec![whole.range.clone()];
+        }
+        let stands_for = |&flags: &usize| graph.flag_stretch(input, flags).is_some() && graph.flag_stretch(flags, input).is_none();
+        let named = slices.iter().map(|it| it.input).find(|it| stands_for(it) && is_free(*it));
+        for slice in ranges.into_iter().map(|range| SliceId { input, range }) {
+            let (record, known) = (slice.record(&view), flags_input(graph, &view, &slice));
+            let is_usual = |flags: usize| graph.inputs[flags].name == super::USUAL_FLAGS;
+            let is_named_too = known.is_some_and(|known| slices.iter().any(|it| it.input == known));
+            let stated = named.filter(|_| record.flags.is_none() && known.is_none_or(is_usual) && !is_named_too);
+            let notes = stated.map(|it| [slice.note(&view).into(), Record { flags: Some(it), ..record }.note()]);
+            if let Some(pair) = stated.or(known).and_then(|it| FlagPair::new(client, graph, slice.clone(), it)) {
+                pair.check_fill().await?;
+            }
+            parts.push(AbsentPart { input, range: slice.range, notes });
         }
     }
-    Ok(())
+    Ok(parts)
 }
 
 /// Does what must precede the zeros of an absent source, if that has flags or the samples for which flags stand.
 pub(crate) async fn prepare_fill(client: &Client, input: &str, part: &Rectangle) -> Result<()> {
-    let graph = client.graph().await?;
+    let (graph, view) = (client.graph().await?, client.view());
     let slice = SliceId { input: find_input(&graph, input)?.0, range: part.clone() };
-    if client.view().sources.iter().any(|it| slice.is(it) && open_fill(it).is_some()) {
+    if view.sources.iter().any(|it| slice.is(it) && open_fill(it).is_some()) {
         return Ok(());
     }
-    if let Some(pair) = FlagPair::of_samples(client, &graph, &slice) {
-        pair.hold_fill().await?;
+    if let Some(pair) = flags_input(&graph, &view, &slice).and_then(|it| FlagPair::new(client, &graph, slice.clone(), it)) {
+        tokio::select! { outcome = pair.hold_fill(&view) => outcome?, error = pair.until_present(&view) => return Err(error) }
     }
     let Some(pair) = FlagPair::of_flags(client, &graph, &slice) else { return Ok(()) };
     let mut sink = FlagSink::new(pair.stand_in(&pair.flags).await?);
@@ -67,33 +72,92 @@ impl FlagPair {
         self.client.open_source(self.name(slice), self.options(slice), StateMachine::standing_in).await
     }
 
-    /// The rows of flags that lie beyond the samples, and whether it is sure where the samples end.
-    async fn rows_ahead(&self) -> Result<(Range<u64>, bool)> {
+    /// For each source that has any of the flags: the pair of just those, and the rows that it has beyond the samples.
+    /// Also returns whether it is sure where the samples end.
+    async fn rows_ahead(&self) -> Result<(Vec<(FlagPair, Range<u64>)>, bool)> {
         // The flags are asked for first, since those of a live source follow its samples.
-        let flags = Survey::of(&self.client, &self.graph, &self.flags, true).await?.held.extent;
-        let flags =
-            flags.max(self.client.stored(self.flags.input, self.flags.range.clone()).await.unwrap_or(0));
+        let (view, shape, mut ends) = (self.client.view(), self.grid.flags(), Vec::new());
+        for entry in self.flags.overlapping(&view).map(|it| &view.sources[it]) {
+            let slice = SliceId { input: entry.input, range: entry.range.clone() };
+            let end = Survey::of(&self.client, &self.graph, &slice, true).await?.held.extent;
+            let axes = entry.range.region(shape).0.into_iter().zip(self.flags.range.region(shape).0);
+            let both = Region(axes.map(|(theirs, ours)| overlap(&theirs, &ours).unwrap_or_default()).collect());
+            let flags = SliceId { range: Rectangle::of_region(shape, &both), ..slice };
+            ends.push((FlagPair { flags, ..self.clone() }, end.max(entry.adoptions.reach())));
+        }
         let samples = Survey::of(&self.client, &self.graph, &self.samples, true).await?;
-        Ok((samples.held.extent / self.stretch()..flags, samples.is_exact))
+        let rows = ends.into_iter().map(|(pair, end)| (pair, samples.held.extent / self.stretch()..end));
+        let is_new = self.samples.source(&view).is_none_or(|it| view.sources[it].adoptions.latest().is_none());
+        Ok((rows.filter(|it| !it.1.is_empty()).collect(), samples.is_exact || is_new))
     }
 
-    /// If a flag calls a sample real that would become a zero, waits for the samples' own source, and then fails.
-    async fn hold_fill(&self) -> Result<()> {
-        let (rows, _) = self.rows_ahead().await?;
-        if rows.is_empty() {
+    /// Refuses the operator's order, if it is sure that the filler would have to hold it.
+    async fn check_fill(&self) -> Result<()> {
+        let (parts, is_exact) = self.rows_ahead().await?;
+        for (pair, rows) in parts.into_iter().filter(|_| is_exact) {
+            pair.check_ahead(rows, None).await?;
+        }
+        Ok(())
+    }
+
+    /// Never returns if a flag calls a sample real that would become a zero. In the `view`, the samples' source is absent.
+    async fn hold_fill(&self, view: &View) -> Result<()> {
+        let (input, part) = (self.name(&self.samples), &self.samples.range);
+        // Beside a gateway or a feed, no flag is ever ahead of its samples.
+        if !self.may_lose_samples() {
+            let settled = || self.await_flags(view.sources.changed);
+            if timeout(USUAL_WAIT, settled()).await.is_err() {
+                let flags = self.name(&self.flags);
+                tracing::warn!(input, %part, "the fill waits for the source of `{flags}`, which may hold a 1 for it");
+            }
+            settled().await?;
+        }
+        let (parts, _) = self.rows_ahead().await?;
+        if parts.is_empty() {
             return Ok(());
         }
         let first = self.stand_in(&self.samples).await?.extent() / self.stretch();
-        let (run, outcome) = (self.client.view().run_id(), self.check_ahead(first..rows.end, None).await);
-        let Err(error @ Error::FlaggedAhead { .. }) = outcome else { return outcome };
-        tracing::warn!(input = self.name(&self.samples), part = %self.samples.range, %error, "cannot fill an absent source");
+        for (pair, rows) in parts {
+            match pair.check_ahead(first..rows.end, None).await {
+                Err(error @ Error::FlaggedAhead { .. }) => {
+                    tracing::warn!(input, %part, %error, "cannot fill an absent source");
+                    return std::future::pending().await;
+                }
+                outcome => outcome?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until no 1 for these samples can still be on its way. Their source has been absent `since` that version.
+    async fn await_flags(&self, since: ViewVersion) -> Result<()> {
+        loop {
+            let (status, view) = (self.client.status().await?.run.ok_or(Failure::Stopped)?, self.client.view());
+            let is_settled = |source: usize| {
+                let (entry, status) = (&view.sources[source], status.sources.get(source));
+                match status.and_then(|it| Some((it.flags_ahead?, it.acknowledged))) {
+                    // A filler has adopted whatever its predecessors left.
+                    _ if open_fill(entry).is_some() => true,
+                    Some((said, stored)) => entry.is_decided() && said.as_of >= since && said.until <= stored,
+                    None => !entry.may_have_untold_tokens(),
+                }
+            };
+            if self.flags.overlapping(&view).all(is_settled) {
+                return Ok(());
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns once the samples' source, which is absent in the `old` view, has come back.
+    async fn until_present(&self, old: &View) -> Error {
         while let view = self.client.view()
-            && view.run_id() == run
+            && view.run_id() == old.run_id()
             && view.sources.iter().any(|it| self.samples.is(it) && it.is_absent)
         {
             sleep(POLL_INTERVAL).await;
         }
-        Err(Failure::Fenced.into())
+        Failure::Fenced.into()
     }
 
     /// Copies the flags of all the samples that have any, which a filler would give as zeros. Returns once no more of

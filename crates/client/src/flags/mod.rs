@@ -8,6 +8,7 @@
 
 mod ahead;
 mod fill;
+mod own;
 mod sink;
 mod stored;
 
@@ -19,13 +20,27 @@ use retune_graph::{Graph, Rectangle};
 use retune_protocol::view::View;
 use retune_protocol::{BlockFlags, FlagRow};
 
-pub(crate) use self::ahead::MissingFlags;
-pub use self::fill::check_fill;
-pub(crate) use self::fill::prepare_fill;
+pub(crate) use self::fill::{checked_parts, prepare_fill};
+pub(crate) use self::own::OwnFlags;
 pub(crate) use self::sink::FlagSink;
 pub(crate) use self::stored::Unstated;
 use crate::record::{Record, SliceId};
 use crate::{Client, Result, Source, SourceOptions};
+
+/// The input that takes flags unless another is named.
+pub const USUAL_FLAGS: &str = "arrived";
+
+/// The input that has the flags of these samples: the one that is recorded for them or for another slice, or else the
+/// usual one. Whatever puts zeros in, and whatever checks a user's flags, goes by this.
+fn flags_input(graph: &Graph, view: &View, samples: &SliceId) -> Option<usize> {
+    samples.record(view).flags.or_else(|| samples.neighbours(view).find_map(|it| it.1.flags)).or_else(|| {
+        let usual = graph.input(USUAL_FLAGS)?;
+        // It could also stand for another input of flags, with a shorter stretch.
+        let longest = (0..graph.inputs.len()).filter_map(|it| graph.flag_stretch(it, usual)).max()?;
+        let is_taken = || view.sources.iter().any(|it| Record::parse(&it.note).flags == Some(usual));
+        (graph.flag_stretch(samples.input, usual)? == longest && !is_taken()).then_some(usual)
+    })
+}
 
 /// A slice of samples, and the slice of flags that stands for it.
 #[derive(Clone)]
@@ -46,7 +61,7 @@ impl FlagPair {
         Some(FlagPair { client: client.clone(), graph: graph.clone(), samples, flags, grid })
     }
 
-    /// The pair of these samples, if a gateway or a feed has made their flags.
+    /// The pair of these samples, if their record names it.
     pub fn of_samples(client: &Client, graph: &Arc<Graph>, samples: &SliceId) -> Option<FlagPair> {
         FlagPair::new(client, graph, samples.clone(), samples.record(&client.view()).flags?)
     }

@@ -118,6 +118,12 @@ impl SliceId {
         view.sources.iter().position(|it| self.is(it))
     }
 
+    /// The sources that have any part of it.
+    pub fn overlapping(&self, view: &View) -> impl Iterator<Item = usize> {
+        let is_met = |it: &SourceEntry| it.input == self.input && it.range.overlaps(&self.range);
+        (0..view.sources.len()).filter(move |&it| is_met(&view.sources[it]))
+    }
+
     pub fn note<'a>(&self, view: &'a View) -> &'a str {
         self.source(view).map_or("", |it| &view.sources[it].note)
     }

@@ -150,6 +150,7 @@ impl Controller {
             end: source.end,
             absent: source.is_absent,
             connected: self.observed().is_source_connected(id),
+            flags_ahead: self.observed().flags_ahead(id),
         });
         let subscriptions = view.subscriptions.iter().map(|subscription| SubscriptionStatus {
             name: subscription.name.clone(),

@@ -142,8 +142,14 @@ impl Request {
         use Request::*;
         match self {
             Stop { .. } | Tune { .. } | Status | LatestStatus | Why | Renew { .. } => Ok(()),
-            Open { range, .. } | DeclareAbsent { range, .. } | Stored { range, .. } => {
-                check_axes(range.ranges().count())
+            Open { range, .. } | Stored { range, .. } => check_axes(range.ranges().count()),
+            DeclareAbsent(parts) => {
+                at_most("the size of the parts to fill", encoded_bytes(parts), MAX_SOURCES_BYTES)?;
+                parts.iter().try_for_each(|part| {
+                    let note = part.notes.as_ref().map_or(0, |[_, new]| new.len());
+                    at_most("the length of a note", note, MAX_TEXT_BYTES)?;
+                    check_axes(part.range.ranges().count())
+                })
             }
             Submitting { .. } | FinishUpgrade { .. } | GiveUp => Ok(()),
             Gateway(report) => report.check_bounds(),

@@ -189,6 +189,16 @@ pub struct SourceReport {
     pub is_movable: bool,
     /// See [`Source::stored_frames`](crate::Source::stored_frames).
     pub stored_frames: Option<u64>,
+    pub flags_ahead: FlagsAhead,
+}
+
+/// What a source of flags has sent for absent sources. A filler must see all of that before it writes any zeros.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FlagsAhead {
+    /// The version of the view's sources by which it says this.
+    pub as_of: ViewVersion,
+    /// From this token on, it calls none of their samples real.
+    pub until: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -81,11 +81,8 @@ pub enum Request {
         node: String,
         accept_loss: bool,
     },
-    /// Has zeros recorded for the sources of `range`, until each is opened again.
-    DeclareAbsent {
-        input: usize,
-        range: Rectangle,
-    },
+    /// Has zeros recorded for the sources of all these parts, until each is opened again, or else for none.
+    DeclareAbsent(Vec<AbsentPart>),
     Status,
     Why,
     /// A gateway's report, which replaces its last. It is cheap enough to send often.
@@ -366,6 +363,15 @@ pub enum Reply {
         tokens: u64,
     },
     Supply(SupplierReply),
+}
+
+/// A part of an input that is made up of whole sources, or else becomes a new one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AbsentPart {
+    pub input: usize,
+    pub range: Rectangle,
+    /// If it is one source: the note that it should have, and the one that is to replace that.
+    pub notes: Option<[String; 2]>,
 }
 
 impl Request {

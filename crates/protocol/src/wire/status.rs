@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::model::view::{ClusterVersion, Versions};
 pub use crate::wire::gateway::{Level, LevelFault, UnusableSender};
 pub use crate::wire::loss_status::{LossStatus, LostInput, Missing, Resumed, SourceEnd};
-use crate::wire::report::Usage;
+use crate::wire::report::{FlagsAhead, Usage};
 use crate::{Epoch, Incarnation};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -232,6 +232,8 @@ pub struct SourceStatus {
     pub connected: bool,
     /// Whether zeros are being recorded in its place.
     pub absent: bool,
+    /// It is `None` unless its newest incarnation reports.
+    pub flags_ahead: Option<FlagsAhead>,
 }
 
 /// A source's range of each later axis that it does not have whole. It is displayed as ` pol=0..1 channel=0..256`.

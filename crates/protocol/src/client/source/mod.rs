@@ -47,7 +47,7 @@ use crate::model::content::Content;
 use crate::model::frames::positions_around;
 use crate::model::resolved_view::{Build, ResolvedView};
 use crate::model::view::{HostId, RunId};
-use crate::wire::report::{ClientReport, SourceReport};
+use crate::wire::report::{ClientReport, FlagsAhead, SourceReport};
 use crate::{Link, Message, Packing, Right, Secret, Time, ViewVersion};
 
 /// A source that a node has fenced waits this long for the view, in order to tell its caller why.
@@ -107,6 +107,8 @@ pub struct Source {
     reported: u64,
     /// Whether its caller has tokens that it has not pushed yet.
     is_gathering: bool,
+    /// It is `None` unless its tokens are flags that may be ahead of their samples.
+    flags_ahead: Option<FlagsAhead>,
     /// Whether anything has happened that could let it go on.
     dirty: bool,
     failure: Option<Failure>,
@@ -151,6 +153,7 @@ impl Source {
             keep_alive: KeepAlive::default(),
             reported: 0,
             is_gathering: false,
+            flags_ahead: None,
             dirty: true,
             failure: None,
         }
@@ -305,6 +308,11 @@ impl Source {
     /// Says whether the caller holds tokens that it will soon push. A source that does is not absent.
     pub fn set_gathering(&mut self, is_gathering: bool) {
         self.is_gathering = is_gathering;
+    }
+
+    /// A caller whose flags may be ahead of their samples says this first, and again after each change of the sources.
+    pub fn set_flags_ahead(&mut self, flags_ahead: FlagsAhead) {
+        self.flags_ahead = Some(flags_ahead);
     }
 
     /// Sends the frame that has been begun, so that it too will be acknowledged.
@@ -545,6 +553,7 @@ impl Client for Source {
             sent: self.writer().map(|writer| writer.checked.max(writer.extent)),
             is_movable: self.turn.is_movable,
             stored_frames: self.stored_frames(),
+            flags_ahead: self.flags_ahead.unwrap_or(FlagsAhead { as_of: self.agent.view().sources.changed, until: 0 }),
         };
         if std::mem::replace(&mut self.reported, report.acknowledged) == report.acknowledged && report.is_busy
         {

@@ -2,7 +2,7 @@
 //!
 //! Each section of the view has a budget of its own, so filling one never keeps a caller out of another.
 
-use retune_graph::Slice;
+use retune_graph::{Rectangle, Slice};
 use retune_rights::limits::*;
 
 use super::Callers;
@@ -16,6 +16,10 @@ use crate::{Link, Right};
 pub fn check_room(view: &View, request: &Request) -> Checked {
     use Request::*;
     let sources = |added| check_sources(view, added);
+    let entry_bytes = |input: usize, range: &Rectangle| {
+        let is_known = view.sources.iter().any(|old| old.input == input && old.range == *range);
+        if is_known { 0 } else { SourceEntry::base_bytes(range) }
+    };
     match request {
         Submit(submission) => {
             let tables: usize = submission.tables.iter().map(TableEntry::max_bytes).sum();
@@ -30,9 +34,11 @@ pub fn check_room(view: &View, request: &Request) -> Checked {
             let whole = Slice::default();
             check_subscriptions(submission.subscriptions.iter().map(|(name, _)| (name, &whole)))
         }
-        Open { input, range, .. } | DeclareAbsent { input, range } => {
-            let is_known = view.sources.iter().any(|old| old.input == *input && old.range == *range);
-            sources(if is_known { 0 } else { SourceEntry::base_bytes(range) })
+        Open { input, range, .. } => sources(entry_bytes(*input, range)),
+        DeclareAbsent(parts) => {
+            let note_bytes = |[old, new]: &[String; 2]| new.len().saturating_sub(old.len());
+            let added = parts.iter().map(|it| entry_bytes(it.input, &it.range) + it.notes.as_ref().map_or(0, note_bytes));
+            sources(added.sum())
         }
         Fill { gaps, .. } => sources(gaps.len() * Fills::ENTRY_BYTES),
         // Thousands of these may wait, and be tried with every tick. So they are checked only as they act.

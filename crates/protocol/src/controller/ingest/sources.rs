@@ -4,13 +4,14 @@ use std::ops::Range;
 
 use retune_graph::{Graph, Rectangle};
 
+use super::disks::check_new_source;
 use crate::Incarnation;
 use crate::controller::observed::Observed;
 use crate::model::block::SourceId;
-use crate::model::frames::frame_tokens;
+use crate::model::frames::{frame_tokens, input_shape};
 use crate::model::view::{OPEN_END, RunId, SourceEntry};
 use crate::settings::MAX_UNSEEN_FRAMES;
-use crate::wire::request::{Request, RequestError};
+use crate::wire::request::{AbsentPart, Request, RequestError};
 use crate::wire::status::describe_part;
 
 /// How far a source may be ahead of the nodes' last reports, and still be believed at once.
@@ -44,6 +45,34 @@ pub fn find_source(
         .into()),
         None => Ok(old),
     }
+}
+
+/// The sources that make up each part. One that is to become a new source has none.
+pub fn sources_of_parts(seen: Observed, parts: &[AbsentPart]) -> Result<Vec<Vec<SourceId>>, RequestError> {
+    let (graph, mut found) = (&seen.current(None)?.graph, Vec::new());
+    for (index, &AbsentPart { input, ref range, .. }) in parts.iter().enumerate() {
+        check_part(graph, input, range)?;
+        if parts[..index].iter().any(|it| it.input == input && it.range.overlaps(range)) {
+            return Err(format!("`{}` is named twice", graph.inputs[input].name).into());
+        }
+        let (shape, sources) = (input_shape(graph, input), &seen.view().sources);
+        let met = (0..sources.len()).filter(|&it| sources[it].input == input && sources[it].range.overlaps(range));
+        let (met, region) = (Vec::from_iter(met), range.region(shape));
+        let cut = met.iter().find(|&&it| !region.contains(&sources[it].range.region(shape)));
+        let is_covered = met.iter().map(|&it| sources[it].range.elements(shape)).sum::<usize>() == region.elements();
+        if let Some(&other) = cut.or(met.first().filter(|_| !is_covered)) {
+            let (name, theirs) = (&graph.inputs[input].name, describe_part(graph, input, &sources[other].range));
+            return Err(format!(
+                "`{name}` already has a source for {theirs}; a fill must take whole sources, or a part that has none"
+            )
+            .into());
+        }
+        if met.is_empty() {
+            check_new_source(seen, input, region.elements())?;
+        }
+        found.push(met);
+    }
+    Ok(found)
 }
 
 /// Refuses a request in the name of an incarnation, unless that is the newest and its sender speaks for it.

@@ -6,7 +6,7 @@ use super::reports::{Client, Reader};
 use crate::controller::observed::Observed;
 use crate::model::view::Subscription;
 use crate::settings::CONTACT_TIMEOUT;
-use crate::wire::report::{ClientReport, ConsumerReport};
+use crate::wire::report::{ClientReport, ConsumerReport, FlagsAhead};
 use crate::{Epoch, Time};
 
 impl<'a> Observed<'a> {
@@ -75,6 +75,16 @@ impl<'a> Observed<'a> {
     pub fn is_source_connected(self, source: usize) -> bool {
         !self.view().sources[source].is_absent
             && self.clients().any(|report| matches!(report, ClientReport::Source(it) if it.source == source))
+    }
+
+    /// What all the senders of a source's newest incarnation say, if any reports.
+    pub fn flags_ahead(self, source: usize) -> Option<FlagsAhead> {
+        let ours = (source, self.view().sources[source].incarnation);
+        let said = self.clients().filter_map(|report| match report {
+            ClientReport::Source(it) if (it.source, it.incarnation) == ours => Some(it.flags_ahead),
+            _ => None,
+        });
+        said.reduce(|a, b| FlagsAhead { as_of: a.as_of.min(b.as_of), until: a.until.max(b.until) })
     }
 
     /// With the stream that it reads, if the report is that of a consumer of this run.

@@ -10,7 +10,7 @@ use crate::controller::Controller;
 use crate::controller::callers::admission::check_sources;
 use crate::controller::deadlines::Cause;
 use crate::controller::ingest::disks::check_new_source;
-use crate::controller::ingest::sources::{check_gaps, check_part, credible, find_source, vouched};
+use crate::controller::ingest::sources::{check_gaps, credible, find_source, sources_of_parts, vouched};
 use crate::controller::ingest::successors::Successor;
 use crate::controller::log::edit;
 use crate::controller::losses::ends::resumption;
@@ -24,7 +24,7 @@ use crate::model::view::{HostId, Jury, Roster, RunId, Sender, SourceEntry, Turns
 use crate::wire::bounds::encoded_bytes;
 use crate::wire::inventory_poll::Answer;
 use crate::wire::report::{ClientReport, Load};
-use crate::wire::request::{Adoption, Reply, RequestError};
+use crate::wire::request::{AbsentPart, Adoption, Reply, RequestError};
 use crate::wire::secret::SecretHash;
 use crate::wire::status::describe_part;
 use crate::{Incarnation, Link, Message, Secret, Time};
@@ -328,25 +328,20 @@ impl Controller {
         }
     }
 
-    /// `range` is made up of whole sources, or else becomes a new one.
-    pub(in crate::controller) fn declare_absent(&mut self, input: usize, range: Rectangle) -> Outcome {
-        let graph = &self.observed().current(None)?.graph;
-        check_part(graph, input, &range)?;
-        let shape = input_shape(graph, input);
-        let region = range.region(shape);
-        let within = self
-            .view()
-            .sources
-            .iter()
-            .enumerate()
-            .filter(|(_, entry)| entry.input == input && region.contains(&entry.range.region(shape)));
-        let covered: usize = within.clone().map(|(_, entry)| entry.range.elements(shape)).sum();
-        let mut sources: Vec<SourceId> = within.map(|(source, _)| source).collect();
-        if sources.is_empty() || covered < region.elements() {
-            find_source(self.observed(), input, &range)?;
-            sources = vec![self.add_source(input, range)?];
+    pub(in crate::controller) fn declare_absent(&mut self, parts: Vec<AbsentPart>) -> Outcome {
+        let found = sources_of_parts(self.observed(), &parts)?;
+        for (AbsentPart { input, range, notes }, mut sources) in parts.into_iter().zip(found) {
+            if sources.is_empty() {
+                edit!(self, sources).push(SourceEntry::new(input, range));
+                sources.push(self.view().sources.len() - 1);
+            }
+            if let (Some([old, new]), &[source]) = (notes, &sources[..])
+                && self.view().sources[source].note == old
+            {
+                edit!(self, sources)[source].note = new;
+            }
+            sources.into_iter().for_each(|source| self.mark_absent(source, "the operator said so"));
         }
-        sources.into_iter().for_each(|source| self.mark_absent(source, "the operator said so"));
         DONE
     }
 

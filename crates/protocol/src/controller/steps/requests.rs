@@ -153,7 +153,7 @@ impl Controller {
             Request::Stored { input, range } => {
                 return self.ingest.stored(observed!(self), input, &range, pending);
             }
-            Request::DeclareAbsent { input, range } => self.declare_absent(input, range),
+            Request::DeclareAbsent(parts) => self.declare_absent(parts),
             Request::Open { run, input, range, is_filler, secret } => {
                 self.open(run, input, range, is_filler, false, secret)
             }

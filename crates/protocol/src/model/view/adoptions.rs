@@ -67,7 +67,7 @@ impl Adoptions {
     }
 
     /// The token after all that the newest found, gaps included. No block of an earlier one stands beyond it.
-    pub(crate) fn reach(&self) -> u64 {
+    pub fn reach(&self) -> u64 {
         self.0.last().map_or(0, |(_, adopted)| adopted.reach())
     }
 

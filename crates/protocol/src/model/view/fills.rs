@@ -37,7 +37,7 @@ impl Fills {
     }
 
     /// Where the open one starts, if there is one.
-    pub(crate) fn open_from(&self) -> Option<u64> {
+    pub fn open_from(&self) -> Option<u64> {
         self.0.last().filter(|fill| fill.end == OPEN_END).map(|fill| fill.start)
     }
 

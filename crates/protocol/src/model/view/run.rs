@@ -174,12 +174,12 @@ impl SourceEntry {
     }
 
     /// Whether more tokens may have been acknowledged than its last mark says.
-    pub(crate) fn may_have_untold_tokens(&self) -> bool {
+    pub fn may_have_untold_tokens(&self) -> bool {
         self.adoptions.latest().is_some() && self.end.is_none() && !self.has_left()
     }
 
     /// Whether its newest incarnation has finished its recovery scan.
-    pub(crate) fn is_decided(&self) -> bool {
+    pub fn is_decided(&self) -> bool {
         self.adoptions.latest() == Some(self.incarnation)
     }
 
