@@ -73,6 +73,14 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [F443](F443-a-refused-stop-counts-too-few.md) | A refused `stop` could state too few unread tokens | with its test | [mod.rs](../../crates/protocol/src/controller/ingest/mod.rs) | While too many nodes are silent, the refusal takes 10 s |
 | [A261](A261-unheard-acknowledgements-are-written-over.md) | A successor wrote over acknowledged tokens that the leader never heard of | with its test | [lost.rs](../../crates/sim/tests/main/lost.rs) | Protocol. After two lost disks, a dead source's successor waits for `give-up` |
 | [A262](A262-given-up-frames-lengthen-a-stream.md) | Frames that were given up could lengthen a stream | with its test | [lost.rs](../../crates/sim/tests/main/lost.rs) | None |
+| [D432](D432-a-group-took-anybody.md) | A gateway on a multicast group took anybody's packets | with its test | [test_gateway_port.py](../../tests/gateway/test_gateway_port.py) | An option |
+| [A483](A483-vdif-at-another-rate.md) | A VDIF station that was faster than `sample_rate` was stored at wrong times | with its test | [test_standing.py](../../tests/gateway/test_standing.py) | None |
+| [A410](A410-heaps-that-name-no-antenna.md) | Heaps that named no antenna could be stored under another | with its test | [test_inherited_names.py](../../tests/gateway/test_inherited_names.py) | An option for some senders |
+| [A403](A403-open-samples-stayed-real.md) | A lone gateway kept the open samples of a sender that it had just refused | with its test | [test_standing.py](../../tests/gateway/test_standing.py) | None |
+| [A402](A402-descriptors-in-part.md) | A sender whose new descriptors came in part was misread | with its test | [test_standing.py](../../tests/gateway/test_standing.py) | A sender is salvaged until it repeats its descriptors |
+| [A481](A481-a-refusal-is-forgotten.md) | A drain, or a turn with no link, forgot a refusal | with its test | [test_standing.py](../../tests/gateway/test_standing.py) | One round trip in a gateway's move |
+| [A404](A404-fill-after-under-ones.md) | `fill_after` wrote zeros under ones that only the user had fed | with its test | [test_fills_and_own_flags.py](../../tests/ingest/test_fills_and_own_flags.py) | `fill_after` can wait |
+| [A478](A478-a-fill-under-ones.md) | A fill put zeros under flags of 1, from Python or before the flags came | with its test | [test_fills_and_own_flags.py](../../tests/ingest/test_fills_and_own_flags.py) | Protocol |
 | [B301](B301-a-removal-ends-at-a-lost-block.md) | A plain `remove` could end an output at a lost block | with its test | [lost.rs](../../crates/sim/tests/main/lost.rs) | None |
 | [C263](C263-the-reference-panics-after-a-loss.md) | The reference panicked on some amended runs that lost input | with its test | [lost.rs](../../crates/sim/tests/main/lost.rs) | None |
 | [A446](A446-a-kept-frame-is-shifted.md) | Acknowledged samples of a kept frame were replaced by shifted ones | with its test | [tests.rs](../../crates/protocol/src/client/source/writer/tests.rs) | A source is refused inside a kept frame whose holders are both away |

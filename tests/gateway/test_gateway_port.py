@@ -38,6 +38,12 @@ def test_beyond_loopback_a_gateway_must_be_told_who_may_send(bed, options):
     assert line or "--senders" in gateway.stderr.read()
 
 
+def test_so_must_one_that_joins_a_multicast_group(bed):
+    gateway, line = start_gateway(bed, "--listen", "239.255.71.52:0", "--interface", "127.0.0.1", credentials=True)
+
+    assert not line and "--senders" in gateway.stderr.read()
+
+
 def test_a_stranger_cannot_put_samples_in(bed):
     """Its heaps come first, so they would stand."""
     options = ["--listen", "127.0.0.1:0", "--senders", "127.0.1.0/24"]

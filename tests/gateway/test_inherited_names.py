@@ -13,10 +13,10 @@ from test_new_senders import sound_descriptors
 from testbed import eventually, require
 
 
-def real_heaps(bed, later_antenna, is_described, lost_numbers=0):
+def real_heaps(bed, later_antenna, is_described, lost_numbers=0, options=("--inherit-antennas",)):
     """Only the first heap names its antenna, which is 1. The three others must be stored rightly, or salvaged."""
     telescope = Plain().submit(bed)
-    gateway = start(bed, "gateway", telescope, "--wait=1")
+    gateway = start(bed, "gateway", telescope, "--wait=1", *options)
     packets = [sound_descriptors(number=1)] if is_described else []
     for index in range(4):
         first = index * telescope.heap
@@ -40,7 +40,12 @@ def test_a_socket_without_descriptors_passes_no_name_on(bed, later_antenna):
     assert real_heaps(bed, later_antenna, is_described=False) == 1
 
 
-def test_one_that_begins_with_descriptors_does(bed):
+@pytest.mark.parametrize("later_antenna", [0, 1])
+def test_nor_does_any_socket_by_default(bed, later_antenna):
+    assert real_heaps(bed, later_antenna, is_described=True, options=()) == 1
+
+
+def test_on_request_one_that_begins_with_descriptors_does(bed):
     assert real_heaps(bed, 1, is_described=True) == 4
 
 

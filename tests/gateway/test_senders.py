@@ -25,10 +25,10 @@ def submit(bed, kind="ci8"):
     bed.cluster.submit(copying(bed, f"{kind}[antenna=2]", antennas=2), fixed_tables=True)
 
 
-def start(bed, kind="ci8"):
+def start(bed, kind="ci8", options=()):
     bed.start(2)
     submit(bed, kind)
-    return Gateway(bed, "gateway", "--wait", 1)
+    return Gateway(bed, "gateway", "--wait", 1, *options)
 
 
 def spead2_heaps(antenna, data="all", timestamp=None, samples=None, packet_bytes=1472):
@@ -101,7 +101,7 @@ def test_the_sender_in_the_manual_works(bed):
 @pytest.mark.parametrize("data", ["all", "stale"], ids=["control", "default"])
 def test_an_antenna_that_is_named_once_keeps_its_samples(bed, data):
     """In SPEAD an item keeps its value until it is sent again, and `get_heap()` leaves out what has not changed."""
-    gateway = start(bed)
+    gateway = start(bed, options=["--inherit-antennas"])
 
     send(gateway, spead2_heaps(1, data), spead2_heaps(0, data))
 

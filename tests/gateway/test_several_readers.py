@@ -14,7 +14,9 @@ BURSTS, HEAPS = 8, 64
 
 def test_they_keep_a_senders_order_so_that_its_heaps_inherit_their_antenna(bed):
     telescope = Plain(rate=1 << 30).submit(bed)
-    gateway = start(bed, "gateway", telescope, "--wait=1", "--playback", "--buffer=64MiB")
+    gateway = start(
+        bed, "gateway", telescope, "--wait=1", "--playback", "--buffer=64MiB", "--inherit-antennas"
+    )
 
     def readers():
         return [it.read_text() for it in Path(f"/proc/{gateway.process.pid}/task").glob("*/comm")].count(

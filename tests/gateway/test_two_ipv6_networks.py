@@ -61,7 +61,7 @@ def two_networks(bed, groups, is_scoped):
             if not is_scoped:  # "as the system routes it"
                 machines.ip("head", f"-6 route replace multicast {group}/128 dev to-{machine} table local")
             listen = f"[{group}%{index}]:7148" if is_scoped else f"[{group}]:7148"
-            where = ["--listen", listen, "--salvage", bed.folder]
+            where = ["--listen", listen, "--salvage", bed.folder, "--senders", "::/0"]
             bed.spawn(
                 input,
                 command("gateway", input, "--flags", flags, "--layout=plain", "--buffer", "16MiB", *where),

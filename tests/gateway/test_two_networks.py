@@ -79,6 +79,7 @@ def two_networks(bed, other_group):
         senders = []
         for machine, input, flags, group, subnet, value in arrays:
             where = ["--listen", f"{group}:7148", "--interface", f"{subnet}.1", "--salvage", bed.folder]
+            where += ["--senders", "0.0.0.0/0"]
             bed.spawn(
                 input,
                 command("gateway", input, "--flags", flags, "--layout=plain", "--buffer", "16MiB", *where),

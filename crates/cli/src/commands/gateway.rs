@@ -37,10 +37,10 @@ pub struct Gateway {
     /// The address of the interface on which to join a multicast group [default: as the system routes it]
     #[arg(long, value_name = "IP")]
     interface: Option<Ipv4Addr>,
-    /// Take packets only from these addresses or subnets, such as 10.0.3.0/24 [needed beyond loopback, except for a multicast group]
-    // Keeps a stranger's heaps from being stored in place of a digitiser's. Its cost was not measured. Off
-    // because only the site knows its addresses. Turn it on for a multicast group too, but note that
-    // addresses can be forged. See journal/bugs/D10-gateway-port-and-table-hashes.md.
+    /// Take packets only from these addresses or subnets, such as 10.0.3.0/24 [needed beyond loopback]
+    // Keeps a stranger's heaps from being stored in place of a digitiser's. Its cost was not measured. It has no
+    // default because only the site knows its addresses. Note that those can be forged.
+    // See journal/bugs/D10-gateway-port-and-table-hashes.md.
     #[arg(long, value_name = "SUBNET", value_delimiter = ',')]
     senders: Vec<Subnet>,
     /// Where it takes calls from other gateways of its slice [default: any port, on the controllers' network]
@@ -50,7 +50,7 @@ pub struct Gateway {
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
     /// The input that is told which samples arrived
-    #[arg(long, value_name = "INPUT", default_value = "arrived")]
+    #[arg(long, value_name = "INPUT", default_value = crate::files::FLAGS)]
     flags: String,
     /// The timestamp of sample 0 [default: what an earlier gateway of this slice had, or 0 if heap 0 is heard, or for VDIF `start`]
     #[arg(long, value_name = "TIMESTAMP")]
@@ -111,6 +111,13 @@ pub struct Gateway {
     // be changed, and that stays silent for --wait when it restarts. See journal/gateway-decoding.md.
     #[arg(long)]
     join_heaps: bool,
+    /// Give a heap that names no antenna that of its socket's first heap. Risk: if a socket sends for several antennas
+    /// and heaps are lost, samples are stored under the wrong one and flagged as real
+    // Streams senders that name their antenna only once, as spead2 does by default; their heaps are otherwise salvaged.
+    // Off because lost heaps can leave just what a sender of one antenna sends. Turn it on if each socket has one antenna
+    // and cannot be changed. See journal/bugs/A410-heaps-that-name-no-antenna.md.
+    #[arg(long)]
+    inherit_antennas: bool,
     /// Let the cluster move the slice to a standby that has this option too, when the active gateway stays late
     // Takes a slice off a machine that is short of processor time. Off because a slice with a dead antenna looks late by
     // --wait, and would be moved to and fro every few seconds, and because no gain has been measured for gateways.
@@ -166,6 +173,7 @@ impl Gateway {
                 salvage: self.salvage,
                 max_salvage_bytes: self.salvage_limit.map(|it| it as u64),
                 joins_heaps: self.join_heaps,
+                inherits_antennas: self.inherit_antennas,
                 is_placed: self.placed,
             };
             let socket = gateway::bind(&client, self.listen, self.interface).into_diagnostic()?;

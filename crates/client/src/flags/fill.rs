@@ -22,7 +22,11 @@ const USUAL_WAIT: Duration = Duration::from_secs(2);
 /// The order that fills these `slices`. It is refused if a flag already calls a sample real that would become a zero.
 ///
 /// If one input can stand for another, and nothing else is recorded for either, the order records that it has its flags.
-pub(crate) async fn checked_parts(client: &Client, graph: &Arc<Graph>, slices: &[SliceId]) -> Result<Vec<AbsentPart>> {
+pub(crate) async fn checked_parts(
+    client: &Client,
+    graph: &Arc<Graph>,
+    slices: &[SliceId],
+) -> Result<Vec<AbsentPart>> {
     let (view, mut parts) = (client.view(), Vec::new());
     let is_free = |flags: usize| view.sources.iter().all(|it| Record::parse(&it.note).flags != Some(flags));
     for whole in slices {
@@ -34,15 +38,21 @@ pub(crate) async fn checked_parts(client: &Client, graph: &Arc<Graph>, slices: &
             // It becomes a new source, or the controller says why it cannot.
             ranges = vec![whole.range.clone()];
         }
-        let stands_for = |&flags: &usize| graph.flag_stretch(input, flags).is_some() && graph.flag_stretch(flags, input).is_none();
+        let stands_for = |&flags: &usize| {
+            graph.flag_stretch(input, flags).is_some() && graph.flag_stretch(flags, input).is_none()
+        };
         let named = slices.iter().map(|it| it.input).find(|it| stands_for(it) && is_free(*it));
         for slice in ranges.into_iter().map(|range| SliceId { input, range }) {
             let (record, known) = (slice.record(&view), flags_input(graph, &view, &slice));
             let is_usual = |flags: usize| graph.inputs[flags].name == super::USUAL_FLAGS;
             let is_named_too = known.is_some_and(|known| slices.iter().any(|it| it.input == known));
-            let stated = named.filter(|_| record.flags.is_none() && known.is_none_or(is_usual) && !is_named_too);
-            let notes = stated.map(|it| [slice.note(&view).into(), Record { flags: Some(it), ..record }.note()]);
-            if let Some(pair) = stated.or(known).and_then(|it| FlagPair::new(client, graph, slice.clone(), it)) {
+            let stated =
+                named.filter(|_| record.flags.is_none() && known.is_none_or(is_usual) && !is_named_too);
+            let notes =
+                stated.map(|it| [slice.note(&view).into(), Record { flags: Some(it), ..record }.note()]);
+            if let Some(pair) =
+                stated.or(known).and_then(|it| FlagPair::new(client, graph, slice.clone(), it))
+            {
                 pair.check_fill().await?;
             }
             parts.push(AbsentPart { input, range: slice.range, notes });
@@ -58,7 +68,9 @@ pub(crate) async fn prepare_fill(client: &Client, input: &str, part: &Rectangle)
     if view.sources.iter().any(|it| slice.is(it) && open_fill(it).is_some()) {
         return Ok(());
     }
-    if let Some(pair) = flags_input(&graph, &view, &slice).and_then(|it| FlagPair::new(client, &graph, slice.clone(), it)) {
+    if let Some(pair) =
+        flags_input(&graph, &view, &slice).and_then(|it| FlagPair::new(client, &graph, slice.clone(), it))
+    {
         tokio::select! { outcome = pair.hold_fill(&view) => outcome?, error = pair.until_present(&view) => return Err(error) }
     }
     let Some(pair) = FlagPair::of_flags(client, &graph, &slice) else { return Ok(()) };
@@ -81,13 +93,15 @@ impl FlagPair {
             let slice = SliceId { input: entry.input, range: entry.range.clone() };
             let end = Survey::of(&self.client, &self.graph, &slice, true).await?.held.extent;
             let axes = entry.range.region(shape).0.into_iter().zip(self.flags.range.region(shape).0);
-            let both = Region(axes.map(|(theirs, ours)| overlap(&theirs, &ours).unwrap_or_default()).collect());
+            let both =
+                Region(axes.map(|(theirs, ours)| overlap(&theirs, &ours).unwrap_or_default()).collect());
             let flags = SliceId { range: Rectangle::of_region(shape, &both), ..slice };
             ends.push((FlagPair { flags, ..self.clone() }, end.max(entry.adoptions.reach())));
         }
         let samples = Survey::of(&self.client, &self.graph, &self.samples, true).await?;
         let rows = ends.into_iter().map(|(pair, end)| (pair, samples.held.extent / self.stretch()..end));
-        let is_new = self.samples.source(&view).is_none_or(|it| view.sources[it].adoptions.latest().is_none());
+        let is_new =
+            self.samples.source(&view).is_none_or(|it| view.sources[it].adoptions.latest().is_none());
         Ok((rows.filter(|it| !it.1.is_empty()).collect(), samples.is_exact || is_new))
     }
 
@@ -132,7 +146,8 @@ impl FlagPair {
     /// Waits until no 1 for these samples can still be on its way. Their source has been absent `since` that version.
     async fn await_flags(&self, since: ViewVersion) -> Result<()> {
         loop {
-            let (status, view) = (self.client.status().await?.run.ok_or(Failure::Stopped)?, self.client.view());
+            let (status, view) =
+                (self.client.status().await?.run.ok_or(Failure::Stopped)?, self.client.view());
             let is_settled = |source: usize| {
                 let (entry, status) = (&view.sources[source], status.sources.get(source));
                 match status.and_then(|it| Some((it.flags_ahead?, it.acknowledged))) {

@@ -60,8 +60,13 @@ impl OwnFlags {
             None => None,
         };
         let ends = Mutex::new(vec![0; source.shape().elements()]);
-        let ones =
-            Arc::new(Ones { client: client.clone(), graph: graph.clone(), slice, source: source.receipts(), ends });
+        let ones = Arc::new(Ones {
+            client: client.clone(),
+            graph: graph.clone(),
+            slice,
+            source: source.receipts(),
+            ends,
+        });
         ones.report();
         let mut reporter = JoinSet::new();
         reporter.spawn(ones.clone().keep_reporting());
@@ -106,19 +111,26 @@ impl Ones {
     /// The newer of the source's view and the client's.
     fn view(&self) -> View {
         let (ours, theirs) = (self.source.0.look(|it| it.resolved().view.clone()), self.client.view());
-        if theirs.run_id() == ours.run_id() && theirs.sources.changed > ours.sources.changed { theirs } else { ours }
+        if theirs.run_id() == ours.run_id() && theirs.sources.changed > ours.sources.changed {
+            theirs
+        } else {
+            ours
+        }
     }
 
     fn filled(&self, view: &View) -> impl Iterator<Item = Filled> {
         let sources = view.sources.iter().enumerate();
-        sources.filter(|(_, it)| it.is_absent || it.fills.ranges().next().is_some()).filter_map(|(source, entry)| {
-            let samples = SliceId { input: entry.input, range: entry.range.clone() };
-            let pair = FlagPair::new(&self.client, &self.graph, samples, self.slice.input)?;
-            let is_ours = pair.flags.range.overlaps(&self.slice.range)
-                && flags_input(&self.graph, view, &pair.samples) == Some(self.slice.input);
-            let [ours, theirs] = [&self.slice, &pair.flags].map(|it| it.range.region(pair.grid.flags()).0);
-            is_ours.then(|| Filled { source, pair, columns: columns(&ours, &theirs) })
-        })
+        sources.filter(|(_, it)| it.is_absent || it.fills.ranges().next().is_some()).filter_map(
+            |(source, entry)| {
+                let samples = SliceId { input: entry.input, range: entry.range.clone() };
+                let pair = FlagPair::new(&self.client, &self.graph, samples, self.slice.input)?;
+                let is_ours = pair.flags.range.overlaps(&self.slice.range)
+                    && flags_input(&self.graph, view, &pair.samples) == Some(self.slice.input);
+                let [ours, theirs] =
+                    [&self.slice, &pair.flags].map(|it| it.range.region(pair.grid.flags()).0);
+                is_ours.then(|| Filled { source, pair, columns: columns(&ours, &theirs) })
+            },
+        )
     }
 
     /// Has the source say how far its ones reach for the absent sources.

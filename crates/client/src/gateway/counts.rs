@@ -55,6 +55,7 @@ impl Counts {
             Refusal::Misdescribed(_)
             | Refusal::KnownMisdescribed(_)
             | Refusal::TooManyRefusals
+            | Refusal::OtherRate(_)
             | Refusal::Undescribed => &mut self.misdescribed,
             Refusal::Misfit(why) => {
                 self.last_misfit = Some(why.clone());

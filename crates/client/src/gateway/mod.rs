@@ -94,7 +94,9 @@ impl Gateway {
     ) -> Result<Gateway> {
         let (epoch, address) = (Instant::now(), socket.local_addr().map_err(Error::Listen)?);
         let ip = address.ip().to_canonical();
-        if options.senders.is_empty() && !ip.is_loopback() && !ip.is_multicast() {
+        // Without credentials, a gateway that has joined a group takes only the packets of its own machine.
+        let has_credentials = client.access.security.has_credentials();
+        if options.senders.is_empty() && !ip.is_loopback() && (has_credentials || !ip.is_multicast()) {
             return Err(Error::Invalid(format!(
                 "anybody who reaches {ip} could put samples in, so name the digitisers with --senders, or give \
                  --senders 0.0.0.0/0,::/0"
@@ -161,7 +163,7 @@ impl Gateway {
         let handed_over = inlets.iter().flat_map(|it| post.verdict_store.handed_over(&it.samples));
         let verdicts = Vec::from_iter(verdicts.into_iter().chain(handed_over));
         // Any descriptors that are in the socket already are newer than these.
-        decoder.spead().into_iter().for_each(|it| it.handle_verdicts(Duration::ZERO, &verdicts));
+        decoder.handle_verdicts(Duration::ZERO, &verdicts);
         let (Role::Active { first, .. } | Role::Standby { first }) = role;
         // A predecessor's gaps lie before that, and packets for them may still be on their way.
         let (gap, stretch) = (inlets.as_ref().map(|it| it.samples.position()), post.settings.stretch);
@@ -182,7 +184,6 @@ impl Gateway {
         reporter.report(&shared, true).await?;
 
         // Another process may join a multicast group on another interface, and then its packets come to us too.
-        let has_credentials = post.client.access.security.has_credentials();
         let (queue_bytes, byte_rate) =
             (options.undecoded_bytes(), post.settings.bytes_in(Duration::from_secs(1)));
         let admits = move |sender: IpAddr| {

@@ -61,6 +61,8 @@ pub struct GatewayOptions {
     pub max_salvage_bytes: Option<u64>,
     /// Whether packets are joined by their heap's number, at the risk of wrong samples.
     pub joins_heaps: bool,
+    /// Whether a heap that names no antenna has that of its sender's earlier ones, at the same risk.
+    pub inherits_antennas: bool,
     /// Whether the leader may move the slice between this gateway and others that say the same, when one is late.
     pub is_placed: bool,
 }
@@ -91,20 +93,25 @@ impl GatewayOptions {
     /// `epoch` is the Unix time from which arrivals count.
     pub(super) fn decoder(&self, packets: &Packets, epoch: Duration) -> Result<Decoder> {
         let refuse = |option, why| Err(Error::Invalid(format!("{option} is only for {why}")));
+        let guesses = [("--join-heaps", self.joins_heaps), ("--inherit-antennas", self.inherits_antennas)];
+        let is_plain = matches!(packets, Packets::Spead(layout) if layout.items.is_none());
+        if let Some((option, _)) = guesses.into_iter().find(|it| it.1 && !is_plain) {
+            return refuse(option, "the plain layout");
+        }
         match packets.clone() {
-            Packets::Spead(layout) if layout.items.is_none() || !self.joins_heaps => {
+            Packets::Spead(layout) => {
                 let options = DecoderOptions {
                     layout,
                     wait: self.wait,
                     buffer_bytes: self.queue_bytes(),
                     joins_heaps: self.joins_heaps,
+                    inherits_names: self.inherits_antennas,
                     is_layout_stated: self.is_layout_stated,
                 };
                 Ok(Decoder::Spead(spead::Decoder::with_epoch(options, epoch).into()))
             }
             Packets::Vdif(_) if self.close => refuse("--close", "SPEAD, since VDIF has no end of stream"),
-            Packets::Vdif(decoder) if !self.joins_heaps => Ok(Decoder::Vdif(decoder.into())),
-            _ => refuse("--join-heaps", "the plain layout"),
+            Packets::Vdif(decoder) => Ok(Decoder::Vdif(decoder.with_epoch(epoch).into())),
         }
     }
 }

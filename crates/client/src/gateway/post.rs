@@ -139,6 +139,9 @@ impl Post {
         let take = |which: usize, earliest: u64| {
             self.client.open_source(&self.names[which], self.options(which), move |mut machine| {
                 machine.succeed(earliest);
+                if which == 0 {
+                    machine.read_handover();
+                }
                 machine
             })
         };

@@ -125,16 +125,15 @@ impl Shared {
     }
 
     pub fn verdicts(&self) -> Vec<Verdict> {
-        self.decoder().spead().map_or_else(Vec::new, |it| it.verdicts())
+        self.decoder().verdicts()
     }
 
     /// Takes another gateway's verdicts. Then it salvages the samples that any verdict puts in doubt, so that they
     /// are neither supplied nor stored.
     pub fn learn(&self, verdicts: &[Verdict]) {
         let (mut decoder, mut state, now) = (self.decoder(), self.lock(), self.now());
-        let Some(decoder) = decoder.spead() else { return };
         decoder.handle_verdicts(now, verdicts);
-        state.take_back_misread(decoder);
+        state.take_back_misread(&decoder);
         state.save_salvage(now);
     }
 
@@ -184,7 +183,7 @@ impl State {
     }
 
     /// Salvages the open samples of senders that have turned out to have another layout.
-    fn take_back_misread(&mut self, decoder: &spead::Decoder) {
+    pub fn take_back_misread(&mut self, decoder: &Decoder) {
         for (index, lane) in self.lanes.iter().enumerate() {
             if self
                 .machine

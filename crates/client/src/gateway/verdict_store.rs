@@ -1,4 +1,4 @@
-//! Where a gateway leaves the senders that it refuses for their descriptors, for the slice's later gateways.
+//! Where a gateway leaves the senders that it refuses for their descriptors or their rate, for the slice's later gateways.
 //!
 //! The nodes keep them as the handover note of the slice's source. That needs no controller, and reaches a successor on
 //! any machine. A file beside the salvage file has the same bytes. It needs no node either, and outlives the run.
@@ -54,7 +54,10 @@ impl VerdictStore {
             path: salvage.with_file_name(format!("refused-{slice}.json")),
             version_path: salvage.with_file_name(format!(".refused-{slice}.version")),
             deleted_version: None,
-            sample: if let Packets::Spead(layout) = packets { layout.to_string() } else { String::new() },
+            sample: match packets {
+                Packets::Spead(layout) => layout.to_string(),
+                Packets::Vdif(decoder) => decoder.premises(),
+            },
             saved: Mutex::default(),
         };
         let verdicts = fs::read(&store.path).and_then(|bytes| Ok(store.decode(&bytes)?)).unwrap_or_else(|error| {

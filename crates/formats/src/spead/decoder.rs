@@ -28,6 +28,8 @@ pub struct DecoderOptions {
     pub buffer_bytes: usize,
     /// Whether samples are joined by heap number. crates/cli/src/commands/gateway.rs has the risk.
     pub joins_heaps: bool,
+    /// Whether a heap that names no antenna may have that of its sender's earlier ones. The same file has the risk.
+    pub inherits_names: bool,
     /// Whether the operator has stated the layout. If not, only a sender's own descriptors show that it has it.
     pub is_layout_stated: bool,
 }
@@ -130,8 +132,8 @@ impl Decoder {
         let Some(packet) = Packet::parse(datagram) else {
             return handler.refuse(arrival, datagram, &Refusal::Malformed);
         };
-        let should_hold =
-            self.senders.hear(arrival).is_some_and(|it| it.should_hold(&packet, &self.options.layout));
+        let sender = self.senders.hear(arrival).filter(|_| self.options.inherits_names);
+        let should_hold = sender.is_some_and(|it| it.should_hold(&packet, &self.options.layout));
         let must_wait = match self.read_descriptors(arrival, &packet, datagram) {
             Some(true) => {
                 self.release(arrival.sender, handler);
@@ -171,7 +173,12 @@ impl Decoder {
 
     /// Takes the verdicts of another decoder, which came at `now`.
     pub fn handle_verdicts(&mut self, now: Duration, verdicts: &[Verdict]) {
-        verdicts.iter().for_each(|verdict| self.senders.verdicts.learn(now, verdict));
+        verdicts.iter().for_each(|verdict| self.senders.learn(now, verdict));
+    }
+
+    /// Whether a sender has been refused since the last call, so that its earlier pieces may be in doubt.
+    pub fn take_has_refused(&mut self) -> bool {
+        std::mem::take(&mut self.senders.verdicts.has_refused)
     }
 
     /// Whether the last pieces that a sender gave for an antenna have turned out to be in doubt.
@@ -197,6 +204,9 @@ impl Decoder {
         {
             self.metadata.remove_contradicted(arrival, packet, datagram);
             heap = self.metadata.add(arrival, packet, datagram)?.joined();
+            if !heap.has(DESCRIPTOR) {
+                return self.senders.hear_fragment(arrival, &heap);
+            }
         }
         heap.has(DESCRIPTOR).then(|| self.senders.describe(arrival, &heap))
     }

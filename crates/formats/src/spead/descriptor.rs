@@ -41,12 +41,12 @@ pub(super) struct Description {
     heard_at: [Option<Duration>; 2 + MAX_PLACED_AXES],
 }
 
-/// How a descriptor contradicts the [`Layout`].
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error)]
-#[error("its descriptor of the {} says {found}, where the input needs {expected}", item.name())]
+/// How a descriptor contradicts the [`Layout`], or may do.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Fault {
     pub(super) item: Item,
     found: String,
+    /// It is empty if no descriptor has been read, and `found` is then the whole complaint.
     expected: String,
 }
 
@@ -84,7 +84,38 @@ struct Scalar {
     is_swapped: bool,
 }
 
+impl fmt::Display for Fault {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Fault { item, found, expected } = self;
+        if self.is_unread() {
+            out.write_str(found)
+        } else {
+            write!(
+                out,
+                "its descriptor of the {} says {found}, where the input needs {expected}",
+                item.name()
+            )
+        }
+    }
+}
+
+impl std::error::Error for Fault {}
+
 impl Fault {
+    /// One that is no descriptor's.
+    pub(crate) fn other(complaint: String) -> Fault {
+        Fault { item: Item::Samples, found: complaint, expected: String::new() }
+    }
+
+    /// That of a heap which may have changed the descriptors, and came only in part.
+    pub(super) fn unread(heap_number: u64) -> Fault {
+        Fault::other(format!("its descriptors in heap {heap_number} have not arrived whole"))
+    }
+
+    pub(super) fn is_unread(&self) -> bool {
+        self.expected.is_empty()
+    }
+
     pub(super) fn is_bounded(&self) -> bool {
         self.found.len().max(self.expected.len()) <= MAX_TYPE_BYTES
     }

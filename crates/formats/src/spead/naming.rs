@@ -1,4 +1,4 @@
-//! The antenna of a heap that does not name one. Only the plain layout allows that.
+//! The antenna of a heap that does not name one. Only the plain layout allows that, and only on request.
 //!
 //! In SPEAD an item keeps its value until it is sent again, and spead2 by default sends only what has changed. But a
 //! lost heap may have named another antenna. So a heap inherits its sender's antenna only if every heap since the

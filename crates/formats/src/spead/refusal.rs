@@ -24,6 +24,8 @@ pub enum Refusal {
     #[error("it marks its frames as invalid, or they hold a recorder's fill pattern")]
     Invalid,
     #[error(transparent)]
+    OtherRate(Fault),
+    #[error(transparent)]
     Misdescribed(#[from] Fault),
     /// Only another gateway has heard those descriptors.
     #[error("another or an earlier gateway has found that {0}")]
@@ -51,7 +53,10 @@ impl Refusal {
                 "repeat the item pointers in every packet (in spead2, `heap.repeat_pointers = True`), with the \
                  timestamp and antenna as immediates; if the sender cannot, see --join-heaps"
             }
-            Refusal::Unnamed => "send the antenna with every heap (in spead2, `get_heap(data=\"all\")`)",
+            Refusal::Unnamed => {
+                "send the antenna with every heap (in spead2, `get_heap(data=\"all\")`); if the sender cannot, and \
+                 each socket has one antenna, see --inherit-antennas"
+            }
             Refusal::UnknownItems(_) => {
                 "send the timestamp as item 0x1600, the first antenna as 0x3101 and the samples as 0x3300"
             }
@@ -62,6 +67,9 @@ impl Refusal {
             }
             Refusal::NotVdif => "send one frame in each datagram, or shut it out with --senders",
             Refusal::Invalid => "check that digitiser",
+            Refusal::OtherRate(_) => {
+                "state the station's true sample_rate in the program; for real samples, that is twice the band's width"
+            }
             Refusal::Misdescribed { .. } => {
                 "send that item as the input needs it, or change the input's type, --heap-antennas or --layout"
             }

@@ -10,13 +10,15 @@ use serde::{Deserialize, Serialize};
 
 use super::descriptor::{Description, Fault, Item};
 use super::naming::Naming;
-use super::packet::Packet;
+use super::packet::{Packet, STREAM_CONTROL};
 use super::verdicts::Verdicts;
-use super::{Arrival, DecoderOptions, FIRST_ANTENNA, Layout, Piece, Refusal};
+use super::{Arrival, DecoderOptions, FIRST_ANTENNA, Layout, Piece, Refusal, Verdict};
 
 const MAX_SENDERS: usize = 1 << 14;
 /// When the table is full, a sender that has been silent for this long is forgotten, unless it would then be misread.
 const MAX_IDLE: Duration = Duration::from_secs(1);
+/// Within this time, a heap that another gateway has heard in part is taken for the one of that number that came here.
+const MAX_HEARSAY_DELAY: Duration = Duration::from_secs(1);
 
 /// A digest of a sender's address and port, and of the layout that its descriptors fit. Runs store it, so the way in
 /// which it is made must not change.
@@ -37,8 +39,11 @@ pub(super) struct Sender {
     /// Whether it is among [`Senders::recorded`].
     is_recorded: bool,
     description: Description,
-    /// Whether its last descriptors have arrived only in part.
-    has_unread_descriptors: bool,
+    unread: Option<Unread>,
+    /// The number of the last whole heap that described its samples, and when that came.
+    last_described: Option<(u64, Duration)>,
+    /// Whether the last packet that pointed to samples was a whole heap.
+    has_short_heaps: bool,
     naming: Naming,
     first_heard_at: Duration,
     heard_at: Duration,
@@ -46,6 +51,16 @@ pub(super) struct Sender {
     was_checked: bool,
     /// Whether a packet other than the first of its heap has been stamped, and none has been unstamped since.
     repeats_pointers: bool,
+}
+
+/// Descriptors that have arrived only in part. They may have changed the layout.
+#[derive(Clone, Copy)]
+struct Unread {
+    heap_number: u64,
+    /// Whether an earlier heap is unread too.
+    has_earlier: bool,
+    /// Whether the sender has been refused for it.
+    is_judged: bool,
 }
 
 impl SocketCode {
@@ -61,13 +76,30 @@ impl Sender {
             code,
             is_recorded,
             description: Description::default(),
-            has_unread_descriptors: false,
+            unread: None,
+            last_described: None,
+            has_short_heaps: false,
             naming: Naming::default(),
             first_heard_at: time,
             heard_at: time,
             was_checked: false,
             repeats_pointers: false,
         }
+    }
+
+    fn note_unread(&mut self, heap_number: u64) {
+        if self.unread.is_none_or(|it| it.heap_number != heap_number) {
+            self.unread = Some(Unread { heap_number, has_earlier: self.unread.is_some(), is_judged: false });
+        }
+    }
+
+    fn note_read(&mut self, heap_number: u64) {
+        self.unread.take_if(|it| it.heap_number == heap_number && !it.has_earlier);
+    }
+
+    /// Whether its own descriptors rule its samples out.
+    fn is_faulty(&self) -> bool {
+        self.unread.is_some() || self.description.check().is_err()
     }
 
     /// Whether packets that are about to arrive may show that it sends for more antennas than it has named.
@@ -92,7 +124,7 @@ impl Senders {
     pub fn hear(&mut self, Arrival { sender, time }: Arrival) -> Option<&mut Sender> {
         if self.table.len() >= MAX_SENDERS && time >= self.swept_at + MAX_IDLE {
             self.swept_at = time;
-            self.table.retain(|_, it| time < it.heard_at + MAX_IDLE || it.description.check().is_err());
+            self.table.retain(|_, it| time < it.heard_at + MAX_IDLE || it.is_faulty());
         }
         (self.table.len() < MAX_SENDERS || self.table.contains_key(&sender)).then(|| {
             let new = || {
@@ -108,18 +140,59 @@ impl Senders {
     /// Takes in the descriptors of a heap, or of its start. Returns whether all of them have been read.
     pub fn describe(&mut self, arrival: Arrival, heap: &Packet) -> bool {
         let Some(sender) = self.table.get_mut(&arrival.sender) else { return true };
-        sender.has_unread_descriptors = !sender.description.update(arrival.time, heap, &self.options.layout);
-        self.verdicts.review(arrival, &sender.description);
+        let is_whole = sender.description.update(arrival.time, heap, &self.options.layout);
+        if !is_whole {
+            sender.note_unread(heap.heap_number);
+        } else if sender.description.heard_at(Item::Samples) == Some(arrival.time) {
+            (sender.unread, sender.last_described) = (None, Some((heap.heap_number, arrival.time)));
+        } else {
+            sender.note_read(heap.heap_number);
+        }
+        self.verdicts.review(arrival, &sender.description, sender.unread.is_none());
         if heap.is_whole() && !heap.has(FIRST_ANTENNA) {
             sender.naming.inherit(heap);
         }
-        !sender.has_unread_descriptors
+        is_whole
+    }
+
+    /// Takes in what has come of a heap that shows neither samples nor descriptors. Returns whether it is known to have no
+    /// descriptors, or `None` if that is not in question.
+    ///
+    /// A heap's start has its pointers. If that is lost, and the sender's samples never come without theirs, it may have
+    /// described them anew.
+    pub fn hear_fragment(&mut self, arrival: Arrival, heap: &Packet) -> Option<bool> {
+        let sender = self.table.get_mut(&arrival.sender).filter(|it| it.description.describes_samples())?;
+        if heap.payload.is_empty() && heap.pointers().all(|it| it.id <= STREAM_CONTROL) {
+            (sender.has_short_heaps || sender.repeats_pointers)
+                .then(|| sender.note_unread(heap.heap_number))?;
+            return Some(false);
+        }
+        sender.unread.filter(|it| it.heap_number == heap.heap_number)?;
+        sender.note_read(heap.heap_number);
+        self.verdicts.review(arrival, &sender.description, sender.unread.is_none());
+        Some(true)
+    }
+
+    /// Takes another gateway's verdict. If that has missed a part of descriptors that fit here, this one overrules it.
+    pub fn learn(&mut self, now: Duration, verdict: &Verdict) {
+        let address = verdict.sender();
+        self.verdicts.learn(now, verdict);
+        let described =
+            self.table.get(&address).filter(|it| !it.is_faulty()).and_then(|it| it.last_described);
+        if let Some((heap_number, time)) = described
+            && now < time + MAX_HEARSAY_DELAY
+            && self.verdicts.fault(address) == Some(&Fault::unread(heap_number))
+        {
+            self.verdicts.set_fault(Arrival { sender: address, time: now }, None);
+        }
     }
 
     /// Forgets the faulty descriptors of senders whose sound ones only another gateway has heard.
     pub fn end_refusals(&mut self, decoded_until: Duration) {
         for address in self.verdicts.end_refusals(decoded_until) {
-            if let Some(sender) = self.table.get_mut(&address).filter(|it| it.description.check().is_err()) {
+            let Some(sender) = self.table.get_mut(&address) else { continue };
+            sender.unread.take_if(|it| it.is_judged);
+            if sender.description.check().is_err() {
                 sender.description = Description::default();
             }
         }
@@ -148,7 +221,7 @@ impl Senders {
     /// Whether a sender is refused now, and may have had the same fault when its samples of `antenna` were taken.
     pub fn may_have_misread(&self, address: SocketAddr, antenna: u64) -> bool {
         self.table.get(&address).is_some_and(|sender| {
-            let has_heard_change = sender.was_checked && sender.description.check().is_err();
+            let has_heard_change = sender.was_checked && sender.is_faulty();
             !has_heard_change && self.known_fault(address, Some(antenna), sender.was_checked).is_some()
         })
     }
@@ -171,11 +244,19 @@ impl Senders {
 
     /// The samples of a packet, which may be none. It is `None` if the packet does not point to samples.
     pub fn piece<'a>(&mut self, arrival: Arrival, packet: &Packet<'a>) -> Result<Option<Piece<'a>>, Refusal> {
-        let DecoderOptions { ref layout, is_layout_stated, .. } = self.options;
+        let DecoderOptions { is_layout_stated, inherits_names, .. } = self.options;
+        let layout = &self.options.layout;
         let (&Layout { ref sample, covers_array, .. }, is_plain) = (layout, layout.items.is_none());
         let (timestamp_item, antenna_item) = (layout.timestamp_item(), layout.antenna_item());
         let sample_bytes = sample.bytes();
         let sender = self.table.get_mut(&arrival.sender).ok_or(Refusal::TooManySenders)?;
+        if let Some(unread) = sender.unread.as_mut().filter(|it| !it.is_judged) {
+            // Its packets can wait for the rest no longer.
+            unread.is_judged = true;
+            if self.verdicts.fault(arrival.sender).is_none_or(Fault::is_unread) {
+                self.verdicts.set_fault(arrival, Some(Fault::unread(unread.heap_number)));
+            }
+        }
         let extent = packet.samples_extent(layout);
         let description = &sender.description;
 
@@ -185,7 +266,7 @@ impl Senders {
                 Some(named.value)
             }
             None if covers_array => Some(0),
-            None if is_plain && packet.may_be_whole() && !packet.has(antenna_item) => {
+            None if inherits_names && is_plain && packet.may_be_whole() && !packet.has(antenna_item) => {
                 sender.naming.inherit(packet)
             }
             None => None,
@@ -196,14 +277,17 @@ impl Senders {
                 && matches!(antenna, Ok(Some(_)));
         }
         let Some((start, end)) = extent else { return Ok(None) };
+        sender.has_short_heaps = packet.is_whole();
 
         let (named, is_described) = (
             antenna.as_ref().ok().copied().flatten().and_then(|it| layout.antenna(it).ok()),
             description.describes_samples(),
         );
-        let described_bytes = description.check().map_err(|fault| {
+        let checked = description.check().map_err(Refusal::Misdescribed);
+        let checked =
+            checked.and_then(|it| if sender.unread.is_some() { Err(Refusal::Undescribed) } else { Ok(it) });
+        let described_bytes = checked.inspect_err(|_| {
             named.into_iter().for_each(|antenna| self.verdicts.add_antenna(arrival.sender, antenna));
-            Refusal::Misdescribed(fault)
         })?;
         let timestamp = description.number(packet, Item::Timestamp, timestamp_item);
         let corner = layout.corner(packet, description);
@@ -216,9 +300,6 @@ impl Senders {
             named.into_iter().for_each(|antenna| self.verdicts.remove_antenna(arrival.sender, antenna));
             self.table.get_mut(&arrival.sender).ok_or(Refusal::TooManySenders)?
         };
-        if !is_described && sender.has_unread_descriptors {
-            return Err(Refusal::Undescribed);
-        }
         let is_layout_known = is_described || is_layout_stated || sender.is_recorded;
         if is_layout_known && !is_described && self.verdicts.may_have_forgotten() {
             return Err(Refusal::TooManyRefusals);

@@ -4,7 +4,7 @@
 //! verdict is a last-writer-wins register. A sender that has never been refused has none.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -33,6 +33,8 @@ pub(super) struct Verdicts {
     table: BTreeMap<SocketAddr, Entry>,
     /// The ends of refusals that others have told of, and when. They do not hold for packets that had arrived by then.
     pending: BTreeMap<SocketAddr, (Duration, Verdict)>,
+    /// Whether this gateway has refused a sender since it was last asked.
+    pub has_refused: bool,
 }
 
 struct Entry {
@@ -52,6 +54,27 @@ impl Verdict {
         self.version
     }
 
+    /// One on a thread of VDIF, which has no socket of its own. The number of its feed takes the place of the port.
+    pub(crate) fn of_feed(
+        feed: u16,
+        fault: Option<Fault>,
+        last: Option<&Verdict>,
+        unix_time: Duration,
+    ) -> Verdict {
+        let (sender, version) = ((Ipv4Addr::UNSPECIFIED, feed).into(), last.map_or(0, Verdict::version));
+        let mut verdict = Verdict { sender, version, fault, antennas: BTreeSet::new() };
+        verdict.renew(unix_time);
+        verdict
+    }
+
+    pub(crate) fn sender(&self) -> SocketAddr {
+        self.sender
+    }
+
+    pub(crate) fn fault(&self) -> Option<&Fault> {
+        self.fault.as_ref()
+    }
+
     /// Whether a decoder could have made it.
     pub fn is_bounded(&self) -> bool {
         self.antennas.len() <= MAX_ANTENNAS && self.fault.as_ref().is_none_or(Fault::is_bounded)
@@ -64,7 +87,7 @@ impl Verdict {
 
 impl Verdicts {
     pub fn new(epoch: Duration) -> Verdicts {
-        Verdicts { epoch, table: BTreeMap::new(), pending: BTreeMap::new() }
+        Verdicts { epoch, table: BTreeMap::new(), pending: BTreeMap::new(), has_refused: false }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -96,18 +119,21 @@ impl Verdicts {
             .filter_map(|it| Some((it.sender, it.fault.as_ref()?)))
     }
 
-    /// Brings a sender's verdict up to date with the descriptors that this gateway has heard for it.
-    pub fn review(&mut self, Arrival { sender, time }: Arrival, description: &Description) {
+    /// Brings a sender's verdict up to date with the descriptors that this gateway has heard for it, which may not
+    /// be whole.
+    pub fn review(&mut self, Arrival { sender, time }: Arrival, description: &Description, is_whole: bool) {
         let told_at = self.table.get(&sender).map_or(Duration::ZERO, |it| it.told_at);
         let is_news = |fault: &&Fault| description.heard_at(fault.item).is_some_and(|it| it >= told_at);
         let known = self.fault(sender);
-        let fault = description.faults().find(is_news).or(known.filter(|it| !is_news(it)));
+        let stands = |it: &&Fault| !is_news(it) || (it.is_unread() && !is_whole);
+        let fault = description.faults().find(is_news).or(known.filter(stands));
         if fault != known {
             self.set_fault(Arrival { sender, time }, fault.cloned());
         }
     }
 
-    fn set_fault(&mut self, Arrival { sender, time }: Arrival, fault: Option<Fault>) {
+    pub fn set_fault(&mut self, Arrival { sender, time }: Arrival, fault: Option<Fault>) {
+        self.has_refused |= fault.is_some();
         let unix_time = self.epoch + time;
         let entry = self.entry(sender);
         entry.verdict.fault = fault;

@@ -1,15 +1,17 @@
-//! From datagrams, each of which is one frame, to pieces of samples. It remembers nothing of earlier frames.
+//! From datagrams, each of which is one frame, to pieces of samples.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use jiff::Timestamp;
 use retune_graph::{BYTE, CHANNEL, Elem, Shape, Sideband};
 
 use super::coding::Coding;
 use super::header::{Format, Header, epoch_start, has_fill};
+use super::rates::{Frame, Rates};
 use crate::recording::expect_token;
-use crate::spead::{Arrival, Corner, Handler, Number, Piece, Refusal};
+use crate::spead::{Arrival, Corner, Handler, Number, Piece, Refusal, Verdict};
 use crate::time::elapsed_seconds;
 use crate::{Expected, Unpacking};
 
@@ -36,6 +38,7 @@ pub struct Decoder {
     /// The last format that was found to fit, which saves checking each frame's.
     coding: Option<Coding>,
     cells: Vec<u8>,
+    rates: Rates,
 }
 
 impl Decoder {
@@ -86,6 +89,7 @@ impl Decoder {
                 zero,
                 coding: None,
                 cells: Vec::new(),
+                rates: Rates::default(),
             })
         }
     }
@@ -124,6 +128,35 @@ impl Decoder {
         (self.expected_for, self.coding) = (self.programs[last].0..end, None);
     }
 
+    /// A decoder that exchanges verdicts with others. `epoch` is the Unix time from which its arrivals count.
+    pub fn with_epoch(mut self, epoch: Duration) -> Decoder {
+        self.rates.epoch = epoch;
+        self
+    }
+
+    /// All that its verdicts depend on.
+    pub fn premises(&self) -> String {
+        format!("VDIF at {} of {:?} and {:?}", self.rate, self.stations, self.threads)
+    }
+
+    /// What other decoders must know of the threads that have contradicted the rate.
+    pub fn verdicts(&self) -> Vec<Verdict> {
+        self.rates.verdicts()
+    }
+
+    pub fn handle_verdicts(&mut self, verdicts: &[Verdict]) {
+        verdicts.iter().for_each(|it| self.rates.learn(it));
+    }
+
+    /// Whether a thread has been refused since the last call, so that its earlier pieces are in doubt.
+    pub fn take_has_refused(&mut self) -> bool {
+        std::mem::take(&mut self.rates.has_refused)
+    }
+
+    pub fn may_have_misread(&self, antenna: u64) -> bool {
+        (antenna * self.pols..(antenna + 1) * self.pols).any(|feed| self.rates.fault(feed as u16).is_some())
+    }
+
     pub fn handle_datagram(&mut self, arrival: Arrival, datagram: &[u8], handler: &mut impl Handler) {
         if let Err(refusal) = self.piece(arrival, datagram).and_then(|piece| handler.piece(piece)) {
             handler.refuse(arrival, datagram, &refusal);
@@ -153,12 +186,24 @@ impl Decoder {
             None => *self.coding.insert(self.check(header.format).map_err(Refusal::Misfit)?),
         };
         self.check_sideband(&header).map_err(Refusal::Misfit)?;
+        let corner = self.corner(&header).map_err(Refusal::Misfit)?;
+        if header.format.sample_rates().next().is_none() {
+            let (feed, in_a_second) =
+                ((corner[0] * self.pols + corner[1]) as u16, self.rate / coding.frame_tokens());
+            self.rates.hear(
+                feed,
+                arrival.time,
+                Frame { second: header.elapsed(), number: header.number.into(), in_a_second },
+            );
+            if let Some(fault) = self.rates.fault(feed) {
+                return Err(Refusal::OtherRate(fault.clone()));
+            }
+        }
         let timestamp = Number {
             value: self.timestamp_of(&header, coding).map_err(Refusal::Misfit)?,
             bits: 64,
             may_be_narrower: false,
         };
-        let corner = self.corner(&header).map_err(Refusal::Misfit)?;
         let payload = &frame[header.format.header_bytes..];
         self.cells.resize(payload.len() * coding.growth(), 0);
         coding.decode(payload, &mut self.cells);

@@ -5,6 +5,7 @@ mod decoder;
 mod header;
 mod index;
 mod invalid;
+mod rates;
 mod reader;
 mod scatter;
 

@@ -128,6 +128,7 @@ fn options() -> DecoderOptions {
         wait: Duration::from_millis(200),
         buffer_bytes: 1 << 20,
         joins_heaps: false,
+        inherits_names: true,
         is_layout_stated: true,
     }
 }

@@ -58,6 +58,7 @@ impl Gate {
             wait: time(WAIT),
             buffer_bytes: 1 << 20,
             joins_heaps: false,
+            inherits_names: false,
             is_layout_stated,
         }))
     }

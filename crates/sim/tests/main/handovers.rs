@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use retune_protocol::node::ReadError;
 use retune_sim::scenario::When;
-use retune_sim::{Fault, Scenario};
+use retune_sim::{Fault, Return, Scenario, Target};
 
+use crate::heads::script;
 use crate::holds;
 use crate::replacements::night;
 
@@ -44,4 +45,30 @@ fn handover_notes_are_found_under_drawn_faults() {
     let scenarios = Vec::from_iter(drawn.take(24));
     let tally = holds(0..24, |index| Scenario { has_handovers: true, ..scenarios[index as usize].clone() });
     assert!(tally.handovers_found > 0, "{tally:?}");
+}
+
+#[test]
+fn a_note_outlives_the_disks_of_all_the_nodes_that_its_source_sent_it_to() {
+    let tally = holds(0..8, |seed| {
+        let away =
+            Fault::SourceAway { feed: 0, is_declared: false, contradicts: false, duration: ms(30_000) };
+        let lose = |node: u64| {
+            let target = Target::Node(node as usize);
+            (
+                3000 + 5000 * node,
+                Fault::Crash { target, has_power: true, disk: Return::Empty, duration: ms(300) },
+            )
+        };
+        let faults = [(2000, away)].into_iter().chain((0..5).map(lose));
+        let faults = faults.map(|(at, fault)| (When::After(ms(at)), fault)).collect();
+        Scenario { has_handovers: true, faults, ..night(seed, 0) }
+    });
+    assert!(tally.handovers_found >= 8, "{tally:?}");
+}
+
+#[test]
+fn a_source_that_takes_the_turn_finds_the_note() {
+    let moves = [1000, 1500, 2000].map(|at| (at, Fault::MoveSlice { feed: 0, ahead: None }));
+    let tally = holds(0..8, |index| Scenario { has_handovers: true, ..script(index, &moves) });
+    assert!(tally.turns_taken == 24 && tally.handovers_found >= 24, "{tally:?}");
 }

@@ -230,7 +230,8 @@ impl Source {
 
     /// `None` until the source may be used.
     pub fn found(&self) -> Option<Found> {
-        let writer = self.writer().filter(|_| self.filling == Filling::Done)?;
+        let writer =
+            self.writer().filter(|_| self.filling == Filling::Done && self.turn.note_scan.is_none())?;
         let entry = self.agent.view().sources.get(writer.id.source)?;
         let (note, filled) = (entry.note.clone(), entry.fills.ranges().collect());
         Some(Found {
@@ -409,6 +410,7 @@ impl Source {
     fn advance(&mut self) -> Result<(), Failure> {
         let Some(run) = check_run(&self.agent, self.run)?.filter(|_| !self.is_standby) else { return Ok(()) };
         self.take_over(run)?;
+        self.scan_for_note();
         if self.renewal.is_none()
             && self.fenced_at.is_some_and(|since| self.agent.now > since + FENCE_VIEW_TIMEOUT)
         {
@@ -468,10 +470,15 @@ impl Client for Source {
 
     fn hear(&mut self, node: NodeId, message: Message, body: Bytes) {
         match (message, &mut self.phase) {
-            (
-                Message::Scanned { handover, incarnation, page, receipt, first_frame },
-                Phase::Scanning(id, scan),
-            ) if incarnation == id.incarnation => {
+            (Message::Scanned { handover, incarnation, page, receipt, first_frame }, phase)
+                if phase.identity().is_some_and(|id| id.incarnation == incarnation) =>
+            {
+                let scan = if let Phase::Scanning(_, scan) = phase {
+                    Some(scan)
+                } else {
+                    self.turn.note_scan.as_mut()
+                };
+                let Some(scan) = scan else { return };
                 scan.answer(node, receipt, page, first_frame);
                 handover.into_iter().for_each(|label| self.handover.find(label, body.clone()));
             }
@@ -553,7 +560,9 @@ impl Client for Source {
             sent: self.writer().map(|writer| writer.checked.max(writer.extent)),
             is_movable: self.turn.is_movable,
             stored_frames: self.stored_frames(),
-            flags_ahead: self.flags_ahead.unwrap_or(FlagsAhead { as_of: self.agent.view().sources.changed, until: 0 }),
+            flags_ahead: self
+                .flags_ahead
+                .unwrap_or(FlagsAhead { as_of: self.agent.view().sources.changed, until: 0 }),
         };
         if std::mem::replace(&mut self.reported, report.acknowledged) == report.acknowledged && report.is_busy
         {

@@ -3,6 +3,8 @@
 //! The successor asks the leader, and the leader asks the sender. That names the first frame which it has not begun to
 //! send, and holds all from there on back until it knows the outcome. It then drains, and ends. The successor sends at
 //! once. But its tokens count as acknowledged only when all earlier ones are, so a gap is never a broken promise.
+//!
+//! The sender names no edge until its handover note is safe, so a successor that then asks the nodes finds the last.
 
 use std::ops::Range;
 
@@ -10,6 +12,7 @@ use super::Source;
 use super::filling::{Filling, Role};
 use super::handover::Handover;
 use super::opening::Phase;
+use super::recovery_scan::RecoveryScan;
 use super::writer::{Identity, Writer};
 use crate::Incarnation;
 use crate::failure::Failure;
@@ -39,6 +42,8 @@ pub(super) struct OwnTurn {
     pub until_frame: u64,
     /// Whether its predecessor has begun a new incarnation, for want of a jury. It then waits, and does the same.
     pub is_outdated: bool,
+    /// Until a successor has the handover note: the scan that asks for it.
+    pub note_scan: Option<RecoveryScan>,
 }
 
 impl OwnTurn {
@@ -63,6 +68,19 @@ impl Source {
     /// finds is all before the edge. It is movable itself. Call this before it opens.
     pub fn succeed(&mut self, earliest: u64) {
         (self.turn.is_movable, self.turn.earliest) = (true, Some(earliest));
+    }
+
+    /// Has a source that takes the turn find the handover note too, which any other does anyway. It then waits for the nodes.
+    pub fn read_handover(&mut self) {
+        self.turn.note_scan = self.turn.earliest.map(|_| RecoveryScan::default());
+    }
+
+    /// The scan's blocks are of no use, but the nodes that could show them all have the note among them.
+    pub(super) fn scan_for_note(&mut self) {
+        let (Phase::Writing(writer), Some(scan)) = (&self.phase, &mut self.turn.note_scan) else { return };
+        if scan.advance(&mut self.agent, &writer.id, u64::MAX).is_some() {
+            if self.handover.take_is_unread() { scan.repeat() } else { self.turn.note_scan = None }
+        }
     }
 
     /// The first token of its successor, once it has one. Whatever it is given from there on is dropped.
@@ -155,6 +173,7 @@ impl Source {
         let is_settled = self.filling == Filling::Done
             && self.renewal.is_none()
             && self.marked()
+            && self.is_handed_over()
             && writer.checked >= found;
         if !self.turn.is_movable || self.role != Role::Real || self.turn.until().is_some() {
             self.turn.asked = None;

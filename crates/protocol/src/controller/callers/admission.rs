@@ -37,7 +37,9 @@ pub fn check_room(view: &View, request: &Request) -> Checked {
         Open { input, range, .. } => sources(entry_bytes(*input, range)),
         DeclareAbsent(parts) => {
             let note_bytes = |[old, new]: &[String; 2]| new.len().saturating_sub(old.len());
-            let added = parts.iter().map(|it| entry_bytes(it.input, &it.range) + it.notes.as_ref().map_or(0, note_bytes));
+            let added = parts
+                .iter()
+                .map(|it| entry_bytes(it.input, &it.range) + it.notes.as_ref().map_or(0, note_bytes));
             sources(added.sum())
         }
         Fill { gaps, .. } => sources(gaps.len() * Fills::ENTRY_BYTES),

@@ -56,12 +56,15 @@ pub fn sources_of_parts(seen: Observed, parts: &[AbsentPart]) -> Result<Vec<Vec<
             return Err(format!("`{}` is named twice", graph.inputs[input].name).into());
         }
         let (shape, sources) = (input_shape(graph, input), &seen.view().sources);
-        let met = (0..sources.len()).filter(|&it| sources[it].input == input && sources[it].range.overlaps(range));
+        let met =
+            (0..sources.len()).filter(|&it| sources[it].input == input && sources[it].range.overlaps(range));
         let (met, region) = (Vec::from_iter(met), range.region(shape));
         let cut = met.iter().find(|&&it| !region.contains(&sources[it].range.region(shape)));
-        let is_covered = met.iter().map(|&it| sources[it].range.elements(shape)).sum::<usize>() == region.elements();
+        let is_covered =
+            met.iter().map(|&it| sources[it].range.elements(shape)).sum::<usize>() == region.elements();
         if let Some(&other) = cut.or(met.first().filter(|_| !is_covered)) {
-            let (name, theirs) = (&graph.inputs[input].name, describe_part(graph, input, &sources[other].range));
+            let (name, theirs) =
+                (&graph.inputs[input].name, describe_part(graph, input, &sources[other].range));
             return Err(format!(
                 "`{name}` already has a source for {theirs}; a fill must take whole sources, or a part that has none"
             )

@@ -52,6 +52,7 @@ pub use self::excess_replicas::RELEASE_TIMEOUT;
 use self::excess_replicas::{ExcessReplicas, Keeper};
 use self::fetches::Fetches;
 use self::grant_queue::GrantQueue;
+use self::handovers::NoteCopies;
 use self::heads::Head;
 use self::hedged_reads::{HedgedReads, Purpose};
 use self::ingress::Scan;
@@ -102,6 +103,7 @@ pub(super) struct Storage {
 
     // Keeping two copies.
     repair: Repair,
+    note_copies: NoteCopies,
     relays: Relays,
     calm_offers: CalmOffers,
     /// Limits the copies that repair has sent and others have yet to read, so that they do not crowd out answers.
@@ -137,6 +139,7 @@ impl Storage {
             respondent: Respondent::default(),
             receipt_key: ReceiptKey::default(),
             repair: Repair::default(),
+            note_copies: NoteCopies::default(),
             relays: Relays::default(),
             calm_offers: CalmOffers::default(),
             copies: SendBudget::new(profile.memory_bytes),
@@ -310,6 +313,9 @@ impl Storage {
             (Message::Relay { label, secret, to }, _) => self.relay(cx, link, label, secret, to),
             (Message::Put(item), _) => {
                 self.received(cx, link, item.label);
+                if let Key::Handover { source, .. } = item.label.key {
+                    self.free_old_handovers(source);
+                }
                 self.put(cx, room, Some(link), item, is_intact(item.label.body_crc), body);
             }
             (Message::Fetched(item), Link::Node(_))
@@ -320,6 +326,10 @@ impl Storage {
                 self.resume_offers(cx, room);
             }
             (Message::Replicated { label, holders }, _) => self.replicated(cx, label, holders),
+            (
+                Message::Stored { label: label @ Label { key: Key::Handover { .. }, .. }, receipt },
+                Link::Node(_),
+            ) => self.note_copies.stored(label, receipt.receipt.holder),
             (Message::Stored { label, receipt }, Link::Node(node)) => self.stored(cx, node, label, receipt),
             (Message::Refused { label, .. }, Link::Node(node)) => self.refused(cx, node, label),
             (Message::Compare { items, receipt }, _) => self.compare(cx, link, items, receipt),
@@ -426,6 +436,7 @@ impl Storage {
             self.repair.tick(&mut cx.agent, &mut self.block_index, &mut self.copies, receipt);
             self.excess_replicas.tick(&mut cx.agent, &self.block_index, receipt);
             self.agree_to_releases(cx, receipt);
+            self.copy_handovers(&mut cx.agent);
         }
     }
 
@@ -460,6 +471,7 @@ impl Storage {
         report.disk_trouble = self.disk.trouble();
         report.disk = self.disk.condition();
         report.usage.disk_bytes = self.disk.written_bytes;
+        report.repaired = report.repaired.min(self.handovers_repaired(agent));
     }
 
     /// The next thing for the disk to do. It may leave `agent` something to send.
