@@ -61,6 +61,12 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 |---|---|---|---|---|
 | [A477](A477-one-beam-spliced-onto-another.md) | `feed` and `reprocess` spliced one DADA beam onto another, or dropped it | with its test | [test_files_that_continue.py](../../tests/formats/test_files_that_continue.py) | An overlap is read when the files are opened |
 | [A476](A476-two-vdif-scans-are-joined.md) | `reprocess` joined separate VDIF scans | with its test | [test_files_that_continue.py](../../tests/formats/test_files_that_continue.py) | None |
+| [B422](B422-overload.md) | An overloaded gateway passed a fraction of what it could | with its test | [shedder.rs](../../crates/client/src/gateway/shedder.rs) | Such packets are not counted |
+| [F488](F488-no-alert-for-a-filled-slice.md) | No alert fired while a dead gateway's antennas were filled with zeros | with its test | [test_monitoring.py](../../tests/operating/test_monitoring.py) | None |
+| [F487](F487-a-link-on-a-silent-network.md) | A gateway took calls on the network of the controller's first address, although that was silent | with its test | [test_host_names.py](../../tests/operating/test_host_names.py) | None |
+| [C486](C486-a-buffer-beyond-its-control-group.md) | A gateway's default buffer ignored its control group | with its test | [test_containers.py](../../tests/operating/test_containers.py) | None |
+| [B425](B425-a-gap-between-two-gateways.md) | An upgrade lost what was sent while a gateway restarted | with its test | [test_replacing_a_gateway.py](../../tests/gateway/test_replacing_a_gateway.py) | An option |
+| [B489](B489-salvage-of-released-input.md) | After an upgrade, `dump --salvage` reached nothing that was sent during the stop | with its test | [test_replacing_a_gateway.py](../../tests/gateway/test_replacing_a_gateway.py) | None |
 | [A482](A482-a-guppi-file-of-one-block.md) | `reprocess` did not join a last GUPPI file of one block | with its test | [test_files_that_continue.py](../../tests/formats/test_files_that_continue.py) | None |
 | [A484](A484-a-line-moves-by-half-a-channel.md) | `reprocess` moved a line by half a channel | with its test | [test_files_that_continue.py](../../tests/formats/test_files_that_continue.py) | Some recorders' files need `-D frequency` |
 | [A480](A480-resume-after-a-killed-force.md) | `--resume` after a killed `--force` kept the old program's files | with its test | [test_reprocess_resume.py](../../tests/formats/test_reprocess_resume.py) | None |

@@ -1,11 +1,16 @@
 """Nodes keep to what a container or Slurm allows, and end when they are told to. No real control group is touched."""
 
+import json
 import os
 import re
 import signal
+import socket
+import subprocess
+import time
 from pathlib import Path
 
 import pytest
+from gateway_kit import Plain
 from island import open_island
 from operating_kit import PROJECT, Plant
 from testbed import RETUNE, eventually, require
@@ -50,6 +55,33 @@ def test_privileged_a_node_with_no_memory_flag_stays_within_its_control_group(is
     island.attempt(f"submit {program} -D antennas=128 -D channels=16384 -D beams=16 -D integrate=1")
     peak = max(map(peak_bytes, nodes))
     assert peak <= LIMIT, f"a node took {peak // MIB} MiB of 192, so the kernel would have killed it"
+
+
+def test_privileged_a_gateway_with_no_buffer_flag_stays_within_its_control_group(bed):
+    """The nodes stand still while it hears a third more than its limit."""
+    telescope, limit = (
+        Plain(antennas=1, heap=16384, frame=1 << 19, stretch=1024, rate=1 << 25).submit(bed),
+        256 * MIB,
+    )
+    group = control_groups(r"0::/job\n", {"job/memory.max": limit})
+    words = [
+        "gateway",
+        "antennas",
+        "--listen=127.0.0.1:0",
+        "--layout=plain",
+        "--origin=0",
+        "--salvage-limit=1MiB",
+    ]
+    command = ["unshare", "--mount", "sh", "-c", f'{group} "$@"', "sh", *bed.command(*words)]
+    gateway = bed.processes["gateway"] = subprocess.Popen(command, cwd=bed.folder, stdout=subprocess.PIPE)
+    port = int(json.loads(gateway.stdout.readline())["listening"].split(":")[1])
+    bed.signal(bed.names, signal.SIGSTOP)
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        began = time.monotonic()
+        for position in range(0, limit * 2 // 3, telescope.heap):
+            time.sleep(max(0, began + position / telescope.rate - time.monotonic()))
+            sender.sendto(telescope.packets(position, 0)[0], ("127.0.0.1", port))
+    assert peak_bytes(gateway) <= limit, f"it took {peak_bytes(gateway) // MIB} MiB of 256"
 
 
 def slurm_nodes(island, tasks, **variables):

@@ -4,6 +4,7 @@ import sys
 import time
 
 import pytest
+from gateway_kit import Plain
 from island import open_island
 from testbed import eventually, require
 
@@ -110,3 +111,18 @@ def test_privileged_a_node_joins_a_controller_whose_first_addresses_are_silent(i
     island.node("n0")
     has_joined = eventually(lambda: "1 of 1" in island.run("status --controller 10.9.0.1:7400"), 40)
     assert has_joined, f"the last address was never tried. The node's log: {island.log('n0')}"
+
+
+def test_privileged_a_gateway_takes_calls_where_it_reaches_a_controller_whose_first_address_is_silent(island):
+    island.silent_network()
+    island.hosts("fd09::2 head\n10.9.0.1 head")
+    island.credentials("head:7400")
+    island.controller("--listen 0.0.0.0:7400")
+    for name in "ab":
+        island.node(name)
+    island.await_up(2)
+    island.run(f"submit {Plain().write_program(island)}")
+    gateway = island.spawn("gateway", "gateway antennas --listen 127.0.0.1:7148 --origin 0")
+    require(eventually(lambda: "listening" in island.log("gateway"), 30), "the gateway to start")
+    rows = [row.split() for row in island.sh("ss --tcp --numeric --processes state listening").splitlines()]
+    assert {row[2].rpartition(":")[0] for row in rows if f"pid={gateway.pid}," in row[-1]} == {"10.9.0.1"}

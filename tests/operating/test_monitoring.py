@@ -56,6 +56,18 @@ def test_prometheus_scrapes_the_metrics_and_notices_a_dead_node(site):
     wait_for("an alert", lambda: query('ALERTS{alertname="RetuneNodeDown", node="node2"}'))
 
 
+def test_the_antennas_of_a_slice_that_is_being_filled_count_as_not_arriving(site):
+    site.up_with_credentials("--nodes", 2)
+    site.run("submit", ROOT / "programs/live.toml", "-Dantennas=8", "-Dchannels=64", "-Dbeams=2", "-Dintegrate=8")
+    site.run("fill", "antennas", "arrived", "--slice=antenna=6..8")
+
+    def shares():
+        metrics = site.http("GET", "metrics", right="watch").text
+        return re.findall(r'^retune_antenna_arrived_ratio.antenna="(\d)".* (\S+)$', metrics, re.MULTILINE)
+
+    wait_for("the metric", lambda: shares() == [("6", "0"), ("7", "0")])
+
+
 def test_each_alert_fires_when_it_should_and_is_explained():
     subprocess.run(["promtool", "test", "rules", ROOT / "tests/operating/alerts.yml"], check=True)
     for alert in re.findall(r"alert: (\w+)", (DEPLOY / "prometheus/alerts.yml").read_text()):

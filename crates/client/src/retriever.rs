@@ -97,6 +97,32 @@ impl Retriever {
 }
 
 impl Retrieval<'_> {
+    /// The same as [`Retrieval::next`], with zeros for tokens that have been released. It also says whether they have.
+    pub async fn next_or_zeros(&mut self) -> Result<Option<(Bytes, bool)>> {
+        let (Retriever { client, graph, .. }, input) = (self.retriever, self.input);
+        let is_released = |token| frame_of(graph, input, token) < client.view().marks.first_frame;
+        let tokens = if self.asked.is_empty() && !self.unasked.is_empty() && is_released(self.unasked.start) {
+            self.next_frame()
+        } else {
+            match self.next().await {
+                Err(error @ Error::Failed(Failure::Refused(_))) => {
+                    self.asked.pop_front_if(|(_, name)| is_released(name.tokens.start)).ok_or(error)?.1.tokens
+                }
+                outcome => return Ok(outcome?.map(|it| (it, false))),
+            }
+        };
+        let name = Name { stream: graph.inputs[input].stream, tokens, region: self.region.clone() };
+        Ok(Some((vec![0; graph.bytes(&name)].into(), true)))
+    }
+
+    /// Takes the rest of a frame out of the tokens that have not been asked for.
+    fn next_frame(&mut self) -> Range<u64> {
+        let (graph, start) = (&self.retriever.graph, self.unasked.start);
+        self.unasked.start =
+            frame_tokens(graph, self.input, frame_of(graph, self.input, start)).end.min(self.unasked.end);
+        start..self.unasked.start
+    }
+
     /// The next tokens, a frame at most.
     pub async fn next(&mut self) -> Result<Option<Bytes>> {
         let Retriever { client, driver, graph, is_impatient } = self.retriever;
@@ -104,9 +130,7 @@ impl Retrieval<'_> {
             && self.asked.len() < AHEAD_FRAMES
             && self.asked.iter().map(|(_, name)| graph.bytes(name)).sum::<usize>() < AHEAD_BYTES
         {
-            let frame = frame_tokens(graph, self.input, frame_of(graph, self.input, self.unasked.start));
-            let tokens = self.unasked.start..frame.end.min(self.unasked.end);
-            self.unasked.start = tokens.end;
+            let tokens = self.next_frame();
             let name = Name { stream: graph.inputs[self.input].stream, tokens, region: self.region.clone() };
             self.asked.push_back((driver.act(|machine| machine.request(name.clone())), name));
         }

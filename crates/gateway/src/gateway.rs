@@ -1,5 +1,7 @@
 //! The state machine's events and effects, and its changes of role.
 
+mod readings;
+
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
@@ -17,8 +19,7 @@ use crate::turn::{MOVE_LEAD, Turn};
 use crate::window::Window;
 use crate::wraps::{Anchor, Wraps};
 use crate::{
-    Arrivals, Cause, Closed, Copies, Counts, Loan, Misfit, Piece, Progress, Reply, Report, Salvaged,
-    Settings, Summary, Supply,
+    Cause, Closed, Copies, Loan, Misfit, Piece, Progress, Reply, Report, Salvaged, Settings, Summary, Supply,
 };
 
 /// How long a standby that is told to stop stays for the cluster to get its samples, which the active gateway may lack.
@@ -539,53 +540,5 @@ impl Gateway {
         let may_leave = |signalled_at| !self.holds_samples() || self.now >= signalled_at + STANDBY_LINGER;
         (self.has_stream_ended && self.window.floor() >= self.settings.stretch_start(self.stored.position()))
             || (!self.is_listening() && self.ending.signalled_at().is_some_and(may_leave))
-    }
-
-    /// Whether it still wants packets. Time must go on being passed after it does not.
-    pub fn is_listening(&self) -> bool {
-        self.ending.is_listening()
-    }
-
-    /// Whether a majority of the antennas has agreed with the array clock.
-    pub fn is_clock_set(&self) -> bool {
-        self.intake.clock().is_set()
-    }
-
-    /// Whether the antennas are split in two halves, of which either may have the wrong time. Neither is believed.
-    pub fn is_clock_disputed(&self) -> bool {
-        self.intake.clock().is_disputed()
-    }
-
-    /// The least and the greatest position that the array clock may show at some time, if it is set.
-    pub fn clock_reading(&self, time: Duration) -> Option<[u64; 2]> {
-        self.is_clock_set().then(|| self.intake.clock().reading(time))
-    }
-
-    /// Whether the last packet of a lane is held back because no majority has set the array clock.
-    pub fn is_holding_back(&self, lane: usize) -> bool {
-        self.intake.is_holding_back(self.now, lane)
-    }
-
-    /// The first position that it has not released.
-    pub fn floor(&self) -> u64 {
-        self.window.floor()
-    }
-
-    /// Whether it has a whole stretch of any antenna that it has not released.
-    pub fn holds_samples(&self) -> bool {
-        self.window.has_real_samples(0)
-    }
-
-    /// The memory that frames and waiting packets take.
-    pub fn memory_bytes(&self) -> usize {
-        self.window.memory_bytes() + self.unknown_origin.as_ref().map_or(0, UnknownOrigin::memory_bytes)
-    }
-
-    pub fn arrivals(&self) -> Arrivals {
-        self.window.arrivals()
-    }
-
-    pub fn counts(&self) -> Counts {
-        self.window.counts()
     }
 }

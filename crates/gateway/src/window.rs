@@ -292,6 +292,12 @@ impl Window {
         !self.has_room(self.memory_bytes())
     }
 
+    /// Whether a frame has found no room, and the next would find none either.
+    pub fn is_full(&self) -> bool {
+        self.is_full
+            && !self.has_room(self.settings.frame_bytes().max(self.settings.buffer_bytes / REFILL_DIVISOR))
+    }
+
     /// Adds a frame if there is room. Queued packets give way first, and then frames that are further ahead.
     fn add_frame(&mut self, number: u64) -> bool {
         let is_furthest = self.frames.last_number() < Some(number);

@@ -3,7 +3,8 @@
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use prometheus::{CounterVec, GaugeVec, Opts, Registry, TEXT_FORMAT, TextEncoder};
-use retune_client::status::{GatewayStatus, Level, LevelFault, NodeStatus, RunStatus, Status};
+use retune_client::USUAL_FLAGS;
+use retune_client::status::{GatewayStatus, Level, LevelFault, NodeStatus, RunStatus, SourceStatus, Status};
 
 use crate::routes::Site;
 
@@ -143,10 +144,10 @@ impl Page {
             ["output", "cause"],
             ended,
         );
-        self.gateways(&run.gateways);
+        self.gateways(&run.gateways, &run.sources);
     }
 
-    fn gateways(&self, gateways: &[GatewayStatus]) {
+    fn gateways(&self, gateways: &[GatewayStatus], sources: &[SourceStatus]) {
         let names = |it: &GatewayStatus| {
             [it.input.clone(), format!("{}..{}{}", it.range.0, it.range.1, it.other_axes), it.link.clone()]
         };
@@ -172,8 +173,20 @@ impl Page {
                 ([input, range, gateway, antenna.to_string()], share.into())
             })
         });
+        // Nobody reports for a slice that zeros stand in for.
+        let filled = sources.iter().filter(|it| it.absent && it.input != USUAL_FLAGS).flat_map(|it| {
+            let range = format!("{}..{}{}", it.range.0, it.range.1, it.other_axes);
+            (it.range.0..it.range.1).map(move |antenna| {
+                ([it.input.clone(), range.clone(), String::new(), antenna.to_string()], 0.0)
+            })
+        });
         let help = "The fraction of an antenna's samples of the last five seconds that arrived.";
-        self.add("antenna_arrived_ratio", help, ["input", "range", "gateway", "antenna"], shares);
+        self.add(
+            "antenna_arrived_ratio",
+            help,
+            ["input", "range", "gateway", "antenna"],
+            shares.chain(filled),
+        );
         let feeds = || {
             gateways.iter().flat_map(|it| {
                 it.levels.iter().map(move |level| {

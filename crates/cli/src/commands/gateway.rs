@@ -22,7 +22,7 @@ use crate::units::{bytes, seconds};
 /// In seconds.
 const USUAL_LONGEST_GAP: f64 = 600.0;
 const USUAL_BUFFER_TIME: f64 = 2.0;
-/// The least that `--buffer` is by default.
+/// The least that `--buffer` is by default, if the machine has the memory.
 const MIN_BUFFER: f64 = (1 << 30) as f64;
 
 /// So much memory is touched before the first packet, since that takes longer than the socket can wait.
@@ -34,6 +34,11 @@ pub struct Gateway {
     /// Where the packets come: an address of this machine, or a multicast group. Beyond loopback this needs credentials
     #[arg(long, value_name = "IP:PORT")]
     listen: SocketAddr,
+    /// If another process has that port, start all the same, and listen from the moment when it is free
+    // Replaces a gateway on its own port with a gap of about a millisecond. Off because a port that is taken is more often
+    // a slip. Turn it on for an upgrade. See journal/bugs/B425-a-gap-between-two-gateways.md.
+    #[arg(long)]
+    await_port: bool,
     /// The address of the interface on which to join a multicast group [default: as the system routes it]
     #[arg(long, value_name = "IP")]
     interface: Option<Ipv4Addr>,
@@ -84,7 +89,7 @@ pub struct Gateway {
     #[arg(long, value_name = "SAMPLES")]
     longest_gap: Option<u64>,
     /// Memory for samples that the cluster has not yet acknowledged
-    /// [default: 1GiB, or two seconds' worth if that is more, within a sixth of the machine's memory]
+    /// [default: 1GiB, or two seconds' worth if that is more, within a sixth of the memory of the machine or control group]
     #[arg(long, value_name = "SIZE", value_parser = bytes)]
     buffer: Option<f64>,
     /// How often the counts are printed, as a line of JSON
@@ -140,7 +145,8 @@ impl Gateway {
             let help = "to listen on one interface, give its address to --listen";
             miette::bail!(help = help, "--interface is only for an IPv4 multicast group");
         }
-        retune_buffer::reserve(WARM_BYTES.min(self.buffer.unwrap_or(MIN_BUFFER) as usize));
+        let max_buffer = Allowance::share(4, Path::new(".")).memory_bytes as f64;
+        retune_buffer::reserve(WARM_BYTES.min(self.buffer.unwrap_or(max_buffer) as usize));
         cluster.with_sender(None, async |client| {
             let graph = client.graph().await.into_diagnostic()?;
             let (input, shape) = find_input(&graph, &self.input).into_diagnostic()?;
@@ -149,8 +155,7 @@ impl Gateway {
             let usual_gap = sample_rate.map_or(1 << 32, |rate| (rate * USUAL_LONGEST_GAP) as u64);
             let byte_rate = sample_rate.unwrap_or(0.0)
                 * shape.check_slice(&slice).map_or(0, |()| shape.sliced(&slice).bytes()) as f64;
-            let max_buffer = Allowance::share(4, Path::new(".")).memory_bytes as f64;
-            let usual_buffer = (USUAL_BUFFER_TIME * byte_rate).min(max_buffer).max(MIN_BUFFER);
+            let usual_buffer = (USUAL_BUFFER_TIME * byte_rate).max(MIN_BUFFER).min(max_buffer);
             let options = GatewayOptions {
                 flags: self.flags,
                 slice,
@@ -176,8 +181,9 @@ impl Gateway {
                 inherits_antennas: self.inherit_antennas,
                 is_placed: self.placed,
             };
-            let socket = gateway::bind(&client, self.listen, self.interface).into_diagnostic()?;
-            let address = socket.local_addr().into_diagnostic()?;
+            let socket =
+                gateway::bind(&client, self.listen, self.interface, self.await_port).into_diagnostic()?;
+            let address = socket.address();
             let open = gateway::Gateway::open(&client, &self.input, socket, options);
             let gateway = waiting(&client, open).await.into_diagnostic()?;
             let mut interrupt = signal(SignalKind::interrupt()).into_diagnostic()?;

@@ -11,14 +11,14 @@ use std::time::Duration;
 use retune_formats::layout::Fitted;
 use retune_formats::spead::Verdict;
 use retune_gateway::{Gateway as Machine, Summary, Supply};
-use retune_net::{Event, Limits, Listener, Right, Switchboard};
+use retune_net::{Event, Limits, Listener, Right, Switchboard, connect};
 use retune_protocol::block::checksum;
 use retune_protocol::gateway::{Contact, Peer};
 use retune_protocol::view::Versions;
 use serde::{Deserialize, Serialize};
 use tokio::net::lookup_host;
-use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use super::GatewayOptions;
 use super::coverage::Coverage;
@@ -26,6 +26,8 @@ use super::reporter::Reporter;
 use super::shared::Shared;
 use crate::{Client, Result};
 
+/// How long the controllers have to take a call that only shows from where they are reached.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The time from an answer to the next call, unless samples are flowing, and the same after a failure.
 const CALL_INTERVAL: Duration = Duration::from_millis(20);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -317,6 +319,16 @@ impl Links {
 
 /// The address from which this machine reaches the controllers. The other gateways reach those too.
 async fn address_towards(controllers: &[String]) -> IpAddr {
+    let mut calls = JoinSet::from_iter(
+        controllers.iter().cloned().map(|it| async move { connect(&it).await?.local_addr() }),
+    );
+    let deadline = Instant::now() + CONNECT_TIMEOUT;
+    while let Ok(Some(call)) = timeout_at(deadline, calls.join_next()).await {
+        if let Ok(Ok(ours)) = call {
+            return ours.ip();
+        }
+    }
+    // None answers just now, so any address that has a route must do.
     for controller in controllers {
         for target in lookup_host(controller).await.into_iter().flatten() {
             let any = if target.is_ipv4() {

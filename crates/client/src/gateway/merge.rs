@@ -1,10 +1,11 @@
 //! Fills the holes of a dump with samples from salvage files. What the stream has as real is never changed.
 //!
 //! Only samples whose timestamps the gateway believed go into the dump. The others are kept apart.
+//! Input that the cluster has released is all holes.
 
 use std::collections::{BTreeMap, HashSet};
 use std::net::SocketAddr;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -53,6 +54,10 @@ pub struct SalvageMerge {
     pub foreign_packets: u64,
     /// How many of the last tokens have no flags yet, and so are left as they are.
     pub unflagged_tokens: u64,
+    /// Whether the tokens that are being filled have been released.
+    is_released: bool,
+    /// The first and the last released token of which the files lack any sample.
+    pub unsalvaged: Option<RangeInclusive<u64>>,
 }
 
 struct Patch {
@@ -120,13 +125,15 @@ impl SalvageMerge {
             undecoded_packets: 0,
             foreign_packets: 0,
             unflagged_tokens: 0,
+            is_released: false,
+            unsalvaged: None,
         };
         let flagged = merge.await_flags(client, tokens.end).await?.max(tokens.start);
         merge.unflagged_tokens = tokens.end - flagged;
         let stretches =
             merge.first_stretch..if flagged > tokens.start { flagged.div_ceil(stretch) } else { 0 };
         let mut stored = retriever.input(flags, stretches, flag_region);
-        while let Some(flags) = stored.next().await? {
+        while let Some((flags, _)) = stored.next_or_zeros().await? {
             merge.flags.extend_from_slice(&flags);
         }
         let read = move || {
@@ -225,10 +232,19 @@ impl SalvageMerge {
 
     /// Fills the holes in the dump's next tokens. Also returns the same tokens with nothing but the doubted samples for
     /// the holes that are left.
-    pub fn fill(&mut self, stored: &[u8]) -> [Vec<u8>; 2] {
+    pub fn fill(&mut self, stored: &[u8], is_released: bool) -> [Vec<u8>; 2] {
+        self.is_released = is_released;
         let (mut tokens, mut doubted) = (stored.to_vec(), vec![0; stored.len()]);
         let mut is_filled = vec![false; stored.len()];
         self.merged_bytes += self.apply(false, &mut tokens, &mut is_filled);
+        if is_released {
+            let lacking = (self.position..)
+                .zip(is_filled.chunks(self.token_bytes()))
+                .filter(|it| it.1.contains(&false));
+            for (token, _) in lacking {
+                self.unsalvaged = Some(self.unsalvaged.as_ref().map_or(token, |it| *it.start())..=token);
+            }
+        }
         self.doubted_bytes += self.apply(true, &mut doubted, &mut is_filled);
         self.position += (stored.len() / self.token_bytes()) as u64;
         [tokens, doubted]
@@ -284,7 +300,7 @@ impl SalvageMerge {
 
     fn is_hole(&self, position: u64, element: usize) -> bool {
         let row = (position / self.coverage.grid.stretch() - self.first_stretch) as usize;
-        self.flags.get(row * self.width + self.flag_of_each[element]) == Some(&0)
+        self.is_released || self.flags.get(row * self.width + self.flag_of_each[element]) == Some(&0)
     }
 }
 

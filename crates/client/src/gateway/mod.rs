@@ -28,12 +28,13 @@ mod reader;
 mod reporter;
 mod salvager;
 mod shared;
+mod shedder;
 mod socket;
 mod subnet;
 mod unusable;
 mod verdict_store;
 
-use std::net::{IpAddr, UdpSocket};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -56,7 +57,7 @@ use self::reporter::Reporter;
 use self::salvager::{SalvageOptions, Salvager};
 pub use self::shared::Monitor;
 use self::shared::Shared;
-pub use self::socket::bind;
+pub use self::socket::{Port, bind};
 pub use self::subnet::Subnet;
 use self::verdict_store::VerdictStore;
 use crate::record::{Senders, check_packing};
@@ -86,13 +87,8 @@ pub struct Gateway {
 
 impl Gateway {
     /// Packets are taken from when this returns.
-    pub async fn open(
-        client: &Client,
-        input: &str,
-        socket: UdpSocket,
-        options: GatewayOptions,
-    ) -> Result<Gateway> {
-        let (epoch, address) = (Instant::now(), socket.local_addr().map_err(Error::Listen)?);
+    pub async fn open(client: &Client, input: &str, port: Port, options: GatewayOptions) -> Result<Gateway> {
+        let (epoch, address, socket) = (Instant::now(), port.address(), port.socket);
         let ip = address.ip().to_canonical();
         // Without credentials, a gateway that has joined a group takes only the packets of its own machine.
         let has_credentials = client.access.security.has_credentials();
@@ -184,13 +180,12 @@ impl Gateway {
         reporter.report(&shared, true).await?;
 
         // Another process may join a multicast group on another interface, and then its packets come to us too.
-        let (queue_bytes, byte_rate) =
-            (options.undecoded_bytes(), post.settings.bytes_in(Duration::from_secs(1)));
+        let queue_bytes = options.undecoded_bytes();
         let admits = move |sender: IpAddr| {
             (has_credentials || sender.to_canonical().is_loopback())
                 && (options.senders.is_empty() || options.senders.iter().any(|it| it.contains(sender)))
         };
-        let listener = Listener::start(socket, queue_bytes, byte_rate, admits, shared.clone())?;
+        let listener = Listener::start(socket, queue_bytes, &post.settings, admits, shared.clone())?;
         Ok(Gateway { post, shared, reporter, links, listener, role, inlets })
     }
 

@@ -64,6 +64,7 @@ pub(super) struct Salvager {
     /// The senders whose contradictions have been noted.
     contradictors: HashSet<SocketAddr>,
     is_queue_limited: bool,
+    full_until: Duration,
 }
 
 /// A packet that waits for the disk. It is encoded there, since the thread that decodes is short of time just when much
@@ -146,12 +147,21 @@ impl Salvager {
             first_case: rand::random(),
             contradictors: HashSet::new(),
             is_queue_limited: true,
+            full_until: Duration::ZERO,
         }
     }
 
     pub fn save_datagram(&mut self, arrival: Arrival, datagram: &[u8], spare_bytes: usize) {
         let datagram = datagram.to_vec();
         self.save(Queued { arrival, bytes: datagram.len(), encode: Box::new(|| datagram) }, spare_bytes);
+    }
+
+    /// Whether samples would be lost now. A file that was full a moment ago is taken to be so still.
+    pub fn is_refusing(&mut self, now: Duration, spare_bytes: usize) -> bool {
+        if self.file.is_full.load(Acquire) {
+            self.full_until = now + 10 * FULL_INTERVAL;
+        }
+        now < self.full_until || self.is_backed_up(spare_bytes)
     }
 
     fn is_backed_up(&self, spare_bytes: usize) -> bool {

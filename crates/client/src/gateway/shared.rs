@@ -195,6 +195,11 @@ impl State {
         }
     }
 
+    /// Whether the samples of any further frame would fit neither the buffer nor the salvage file.
+    pub fn loses_new_frames(&mut self, now: Duration) -> bool {
+        self.machine.is_full() && self.salvager.is_refusing(now, self.spare_bytes())
+    }
+
     /// Passes what the machine has salvaged on to the file.
     pub fn save_salvage(&mut self, time: Duration) {
         self.save_salvage_of(None, time);
@@ -275,7 +280,8 @@ impl Handler for State {
         let lanes = self.lanes.iter().filter(|it| it.sender == arrival.sender);
         let silence = lanes.map(|it| arrival.time.saturating_sub(it.heard_at)).min();
         self.unusable.note_refusal(arrival, refusal, silence);
-        if matches!(refusal, Refusal::Misdescribed(_) | Refusal::KnownMisdescribed(_)) {
+        if matches!(refusal, Refusal::Misdescribed(_) | Refusal::KnownMisdescribed(_) | Refusal::Undescribed)
+        {
             self.salvager.save_contradiction(arrival, self.spare_bytes());
         }
         self.context(arrival, datagram);

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6, UdpSocket};
 use std::num::NonZeroU32;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use nix::ifaddrs::getifaddrs;
@@ -10,7 +11,7 @@ use nix::net::if_::if_nametoindex;
 use nix::sys::socket::{SockaddrStorage, getsockopt, setsockopt, sockopt};
 use retune_gateway::Settings;
 use retune_net::SetupError;
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::{Client, Error, Result};
 
@@ -18,10 +19,30 @@ use crate::{Client, Error, Result};
 const SOCKET_BYTES: usize = 256 << 20;
 /// The socket must hold the packets of this time, for which the thread that reads it may be held up.
 const SOCKET_TIME: Duration = Duration::from_millis(50);
+/// How often a port that is taken is tried.
+const BIND_INTERVAL: Duration = Duration::from_micros(500);
+
+/// The socket of a gateway, which may still be waiting for its address.
+pub struct Port {
+    pub(super) socket: Arc<UdpSocket>,
+    address: SocketAddr,
+}
+
+impl Port {
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+}
 
 /// A multicast group is joined on the interface with the given address, or on the one that the system routes it to.
-/// Without credentials, `client` may listen only on loopback.
-pub fn bind(client: &Client, address: SocketAddr, interface: Option<Ipv4Addr>) -> Result<UdpSocket> {
+/// Without credentials, `client` may listen only on loopback. If the address is in use and it `may_wait`, the socket gets no
+/// packets until that is free.
+pub fn bind(
+    client: &Client,
+    address: SocketAddr,
+    interface: Option<Ipv4Addr>,
+    may_wait: bool,
+) -> Result<Port> {
     let local = interface.filter(|_| address.ip().is_multicast()).map_or(address.ip(), IpAddr::V4);
     if !client.access.security.has_credentials() && !local.to_canonical().is_loopback() {
         return Err(SetupError::Exposed(address).into());
@@ -52,10 +73,26 @@ pub fn bind(client: &Client, address: SocketAddr, interface: Option<Ipv4Addr>) -
             }
             _ => {}
         }
-        socket.bind(&address.into())?;
-        Ok(socket.into())
+        let (outcome, socket) = (socket.bind(&address.into()), Arc::new(UdpSocket::from(socket)));
+        match outcome {
+            Err(error) if may_wait && error.kind() == io::ErrorKind::AddrInUse => {
+                tracing::warn!("{address} is in use, so this gateway hears nothing until that is free");
+                let ours = Arc::downgrade(&socket);
+                std::thread::Builder::new()
+                    .name("binder".into())
+                    .spawn(move || keep_binding(&ours, address))?;
+                Ok(Port { socket, address })
+            }
+            outcome => Ok(Port { address: outcome.and_then(|()| socket.local_addr())?, socket }),
+        }
     };
     bind().map_err(Error::Listen)
+}
+
+fn keep_binding(socket: &Weak<UdpSocket>, address: SocketAddr) {
+    while socket.upgrade().is_some_and(|it| SockRef::from(&*it).bind(&address.into()).is_err()) {
+        std::thread::sleep(BIND_INTERVAL);
+    }
 }
 
 /// Checks that the socket's buffer suits the rate. A process with `CAP_NET_ADMIN` may exceed the system's limit.
