@@ -119,6 +119,9 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [Adding stages to a running program](amending-a-program.md): a guest is a whole program that taps the host, in a graph that only grows.
 - [The next observation](replacing-and-forgetting.md): replacing a program in one commit, and forgetting guests without using a number twice.
 - [The main program](main-program.md): which program labels and checks the samples at a position.
+- [One forebear for each table](forebears.md): which table a scan inherits from, asked in one place of the succession as it will run.
+- [Where an output meets its heir](handovers.md): an end is a position and a number of tokens, and news of it travels with the input.
+- [A model of the manual](a-model-of-the-manual.md): drawn orders, judged without the cluster's own history.
 - [One clock](one-clock.md): how a guest that tracks the sky learns the time of the run.
 - [Deadlines of requests](deadlines.md): why no request waits for ever.
 - [Fenced ends](fenced-ends.md): how an output ends without a reader passing its end.

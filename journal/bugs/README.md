@@ -93,6 +93,27 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C300](C300-a-lost-snapshot-goes-unnoticed.md) | A lost snapshot could go unnoticed | with its test | [lost.rs](../../crates/sim/tests/main/lost.rs) | None |
 | [F54](F54-heavy-state-on-slowed-nodes.md) | Output was slow for too long when nodes with heavy state slowed down | with its tests | [output_soon_recovers_when_nodes_with_heavy_state_slow_down](../../crates/sim/examples/drift/tests.rs) | None was seen |
 | [C303](C303-a-relay-is-never-asked-for.md) | A source could wait for ever for a relay that it never asked for | with its test | [block.rs](../../crates/protocol/src/client/source/block.rs) | None |
+| [B518](B518-a-removal-below-the-floor.md) | A `remove` could delete the run's only snapshot | with its test | [floor.rs](../../crates/sim/tests/main/orders/floor.rs) | None |
+| [B471](B471-input-freed-after-a-long-sum.md) | After a long sum, a failed scan's input was freed with no output | with its test | [floor.rs](../../crates/sim/tests/main/orders/floor.rs) | More input is kept, so a mend starts earlier |
+| [A469](A469-a-cancelled-scan-passes-its-table-on.md) | A scan that cancelled a queued one ran with default gains | with its test | [tables.rs](../../crates/sim/tests/main/orders/tables.rs) | What was set for a cancelled scan carries over only with `--carry` |
+| [A470](A470-a-handover-drops-borrowed-gains.md) | A handover by `remove` dropped live gains that the main program borrowed | with its test | [tables.rs](../../crates/sim/tests/main/orders/tables.rs) | Such a `remove` is refused |
+| [A510](A510-a-given-table-is-replaced.md) | A queued scan that was given a table computed with another | with its test | [tables.rs](../../crates/sim/tests/main/orders/tables.rs) | Format: a new section of the control store |
+| [A512](A512-the-scan-after-a-mend.md) | The scan after a mend lost the mend's gains | with its test | [tables.rs](../../crates/sim/tests/main/orders/tables.rs) | None |
+| [A513](A513-a-small-array-from-python.md) | A replacement ignored a small array that Python gave its stage | with its test | [test_carried_tables.py](../../tests/guests/test_carried_tables.py) | To replace a program by itself after a `set` needs `carry` or `drop`, as with a large array |
+| [A540](A540-live-gains-that-equal-a-default.md) | Live gains were forgotten by a scan that came with the same contents | with its test | [tables.rs](../../crates/sim/tests/main/orders/tables.rs) | None |
+| [A541](A541-a-queued-scan-keeps-a-stale-forebear.md) | A queued scan did not always inherit from the program that came to run before it | with its test | [tables.rs](../../crates/sim/tests/main/orders/tables.rs) | Such an order may need `--drop` |
+| [A542](A542-borrowed-gains-applied-twice.md) | A guest that read the corrected stream could inherit the same gains, and apply them twice | with its test | [tables.rs](../../crates/sim/tests/main/orders/tables.rs) | None |
+| [B511](B511-a-gap-at-a-handover.md) | Tokens were in neither output when a guest took over the output that it read | with its test | [ends.rs](../../crates/sim/tests/main/orders/ends.rs) | None |
+| [A472](A472-an-output-overlaps-its-heir.md) | An output overlapped its heir | with its test | [ends.rs](../../crates/sim/tests/main/orders/ends.rs) | Format: a new kind of amendment |
+| [A543](A543-a-long-sum-hides-a-handover.md) | A guest did not become the main program if the last sum reached beyond a queued scan | with its test | [ends.rs](../../crates/sim/tests/main/orders/ends.rs) | None |
+| [A516](A516-a-token-of-a-cancelled-scan.md) | A reader got a token of a scan that was then cancelled | with its test | [ends.rs](../../crates/sim/tests/main/orders/ends.rs) | None |
+| [A414](A414-a-cut-off-reader-passes-an-end.md) | A reader that was cut off with a node read past its output's end | with its test | [ends.rs](../../crates/sim/tests/main/orders/ends.rs) | Protocol: one more number in each answer and receipt |
+| [A514](A514-a-replay-with-other-rates.md) | A replay changed a guest's table at the wrong token | with its test | [test_replayed_guests.py](../../tests/tables/test_replayed_guests.py) | An older history needs `rates` for such a guest |
+| [A515](A515-a-stale-first-version.md) | A forgotten scan replayed with a stale table | with its test | [test_replayed_guests.py](../../tests/tables/test_replayed_guests.py) | None |
+| [F517](F517-a-forgotten-scan-is-not-replayed.md) | A whole history refused to replay a forgotten scan | with its test | [test_replayed_guests.py](../../tests/tables/test_replayed_guests.py) | None |
+| [A473](A473-a-switch-answered-with-another-plan.md) | After a change of leader, `switch` was answered with another order's plan | with its test | [answers.rs](../../crates/sim/tests/main/orders/answers.rs) | Format: a new section of the control store |
+| [F474](F474-half-of-an-undo.md) | A new leader undid only half of a switch | with its test | [probation.rs](../../crates/protocol/src/controller/plans/probation.rs) | Format: the same section as for A473 |
+| [A544](A544-flags-of-other-samples.md) | A guest could pair samples with the flags of others | with its test | [test_replace.py](../../tests/guests/test_replace.py) | Such a start is refused |
 | [A150](A150-removal-before-an-initial-token.md) | A plain `remove` could end an output before an initial token that its reader had | with its test | [endings.rs](../../crates/sim/tests/main/endings.rs) | Two like cases are untested. |
 | [A135](A135-bursts-beside-spikes-and-new-gains.md) | `bursts` gave wrong numbers or false candidates beside spikes, new gains, uneven pulses and few powers | with its tests | [test_bursts_beside_trouble.py](../../tests/programs/test_bursts_beside_trouble.py) | One more fit of the levels for each burst |
 | [A130](A130-a-refusal-while-no-controller-runs.md) | A successor with another folder misread a sender that was refused while no controller ran | with its tests | [test_refusal_in_an_outage.py](../../tests/gateway/test_refusal_in_an_outage.py) | Protocol and format. A page of each node's disk for a slice that has refused a sender |

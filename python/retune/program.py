@@ -76,6 +76,8 @@ class Program:
         self._defines: dict[str, Any] = {}
         self._includes: dict[str, str] = {}
         self._tables: dict[str, Array] = {}
+        # Each "stage.argument" that was given an array, whatever its size.
+        self._arrays: set[str] = set()
 
     @classmethod
     def load(cls, path: str | os.PathLike[str], /, **defines: Any) -> Program:
@@ -137,6 +139,7 @@ class Program:
                 entry[key], self._tables[f"{name}.{key}"] = f"{name}.{key}.npy", value.copy()
             else:
                 entry[key] = _plain(value)
+        self._arrays |= {f"{name}.{key}" for key, value in arguments.items() if isinstance(value, np.ndarray)}
         stages[name] = entry
         return self.stream(name)
 
@@ -271,6 +274,9 @@ class Program:
         for name, values in self._tables.items():
             contents = conform(values, find(tables, name, "table"), name, stream=False)
             loaded.set_table(list(tables).index(name), as_bytes(contents))
+        for index, name in enumerate(tables):
+            if name in self._arrays:
+                loaded.mark_as_given(index)
         return loaded
 
     def _run(self, given: dict[str, ArrayLike], threads: int) -> dict[str, Array]:

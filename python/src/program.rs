@@ -94,6 +94,10 @@ impl Loaded {
         self.0.set_table(TableId(table), contents.copied()).map_err(errors::program)
     }
 
+    fn mark_as_given(&mut self, table: usize) {
+        self.0.mark_as_given(TableId(table));
+    }
+
     /// By the reference if `threads` is zero.
     fn run(&self, py: Python<'_>, inputs: Vec<Lent>, threads: usize) -> PyResult<Vec<Owned>> {
         let tables = py.detach(|| self.0.table_versions()).map_err(errors::program)?;

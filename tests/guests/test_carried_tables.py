@@ -129,6 +129,22 @@ def test_the_operator_is_asked_only_where_the_intent_is_open(bed, first, scan, c
     assert finish(bed, 4 * FRAME, s1=FRAME) == [{FRAME: gain}]
 
 
+def test_a_replacement_has_the_small_array_that_python_gave_its_stage(bed):
+    def program(gain):
+        program = retune.Program(frame=FRAME)
+        x, gains = program.input("x", "f32[lane=4]"), np.full(4, gain, np.float32)
+        program.output("out", program.stage("gain", x, name="y", gains=gains))
+        return program
+
+    cluster = bed.start(2)
+    cluster.submit(program(1))
+    cluster.set_table("y.gains", np.full(4, 7), at=10)
+    with pytest.raises(retune.ClusterError, match="is given the contents that it had before"):
+        cluster.replace(program(1), "s1", at=FRAME)
+    cluster.replace(program(5), "s1", at=FRAME)
+    assert finish(bed, 4 * FRAME, s1=FRAME) == [{FRAME: 5}]
+
+
 def test_flags_that_make_no_sense_are_refused(bed):
     shell = prepare(bed)
     assert "no table `gain`" in refusal(shell, "replace p.toml --drop gain")

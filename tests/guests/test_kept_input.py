@@ -360,11 +360,14 @@ def test_a_viewer_of_a_failed_scan_frees_nothing(bed, is_replacement):
     scan, _ = Reader(cluster, "scan2.out"), Reader(cluster)
     cluster.feed("x", DATA)
     require(scan.call.ends_within(30) and isinstance(scan.call.error, retune.StageFault), "the fault")
-    require(eventually(lambda: "is left out" in bed.run("why").stdout, 40), "the scan to be retired")
-    assert not eventually(lambda: floor(bed) > NEXT_TURN, 3)
-    cluster.add(program(bed), "mended", at=NEXT_TURN)
+    # A replacement holds the floor at its fault, and so cannot be retired.
+    if not is_replacement:
+        require(eventually(lambda: "is left out" in bed.run("why").stdout, 40), "the scan to be retired")
+    kept = FAILS_AT if is_replacement else NEXT_TURN
+    assert not eventually(lambda: floor(bed) > kept, 3)
+    cluster.add(program(bed), "mended", at=kept)
     cluster.source("x").close()
-    assert np.array_equal(cluster.read("mended.out").all(), DATA[NEXT_TURN:])
+    assert np.array_equal(cluster.read("mended.out").all(), DATA[kept:])
     assert eventually(lambda: floor(bed) == len(DATA), 20)
 
 

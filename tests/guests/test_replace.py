@@ -93,3 +93,20 @@ def test_a_program_with_other_inputs_is_refused_and_ends_nothing(site):
     said = site.retune("replace both.toml --at 1000")
     assert "input a reads a from token 1000" in said and "b ends at position 1000" in said
     assert "has been used" in site.refusal("replace both.toml --at 2000")
+
+
+FLAGGED = """frame = 1024
+inputs.x = { token = "u8[antenna=4]" }
+inputs.arrived = { token = "u8[antenna=4]", every = 256 }
+stages.each = { from = "arrived", kind = "repeat", times = 256 }
+stages.real = { from = ["x", "each"], kind = "minimum" }
+outputs.out = "real"
+"""
+
+
+def test_a_replacement_does_not_pair_samples_with_the_flags_of_others(site):
+    site.up("--nodes 2 --cores 1 --memory 512MiB --disk 256MiB")
+    (site.folder / "flagged.toml").write_text(FLAGGED)
+    site.retune("submit flagged.toml")
+    assert "4352" in site.refusal("replace flagged.toml --name next --at 4097")
+    site.retune("replace flagged.toml --name next --at 4352")

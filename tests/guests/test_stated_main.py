@@ -50,10 +50,10 @@ def test_a_mend_takes_over_although_the_run_has_forgotten_scans(bed, scans):
     shell.does("add sound.toml --name monitor -D frequency=5e6 --best-effort --at 4099")
     _ = [Reader(bed.cluster, name) for name in outputs]
     fail(bed, "last.out", 10240, 4103)
-    require(eventually(lambda: floor(bed) == 4112, 20), "the input to be kept")
+    require(eventually(lambda: floor(bed) == 4103, 20), "the input to be kept")
     require(scans == 1 or eventually(lambda: "s1." not in shell.does("status"), 60), "a scan to be forgotten")
     time.sleep(1)
-    shell.does("add sound.toml --name mend -D frequency=900e6 --at 4112 --force")
+    shell.does("add sound.toml --name mend -D frequency=900e6 --at 4103 --force")
     assert megahertz(shell) == 900, "the dump has the monitor's frequency"
 
 

@@ -134,6 +134,7 @@ def test_a_search_with_a_boxcar_keeps_its_bits_and_is_replaced_by_one_that_the_t
     site.up()
     assert "[stages.bursts]" in (refusal := site.refusal("trigger")) and 'from = "detect"' in refusal
     site.retune(f"replace {ROOT}/programs/frb.toml --name new {stored_trigger.DEFINES}")
+    (start,) = (it["from"] for it in site.status()["run"]["outputs"] if it["name"] == "new.scores")
     readers = [site.start("read scores --to scores.npy"), site.start("trigger new.scores")]
     # The archive's sky repeats its noise, which the new search takes for interference.
     fed, spectrum = stored_trigger.FED, stored_trigger.SPECTRUM
@@ -151,8 +152,9 @@ def test_a_search_with_a_boxcar_keeps_its_bits_and_is_replaced_by_one_that_the_t
     site.retune(
         f"reference program.toml {stored_trigger.DEFINES} --input antennas=sky.npy --output scores=all.npy"
     )
-    # The old trigger had confirmed 39 tokens, and the output ends with the block of 256 spectra that was under way.
-    assert site.load("scores.npy").tobytes() == site.load("all.npy")[39:48].tobytes()
+    # The old trigger had confirmed 39 tokens of 32 spectra. The last one has its turn before the new start.
+    end = -(-start // (32 * spectrum))
+    assert end > 39 and site.load("scores.npy").tobytes() == site.load("all.npy")[39:end].tobytes()
 
 
 def test_an_old_tracking_guest_keeps_its_bits_beside_a_new_one(site):

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use miette::{IntoDiagnostic, Result, bail, ensure};
 use retune_formats::Reader;
 use retune_formats::history::{Folder, GuestRecord, History, Version};
-use retune_graph::{Position, Program, TableId, TableVersion, suggest};
+use retune_graph::{Graph, Position, Program, TableId, TableVersion, suggest};
 use retune_stages::Loaded;
 
 use crate::log::note;
@@ -46,6 +46,7 @@ impl Replay {
         if !inherited.is_empty() {
             *loaded = loaded.with_defines(inherited)?;
         }
+        check_rates(&history, &guest, &loaded.graph)?;
         if guest.defines.contains_key(Program::RUN_CLOCK) {
             loaded.graph = loaded.graph.clone().starting_at(guest.from);
         }
@@ -70,7 +71,9 @@ impl Replay {
         let needed = graph.tables_needed(&front);
         // The horizon does not go on for a stage that was removed, although the replay does.
         for (stage, firings) in graph.stages.iter().zip(front.firings.iter_mut()) {
-            if stage.tables.iter().all(|&table| history.removed.contains(&self.in_run(&graph[table].name))) {
+            let names = stage.tables.iter().map(|&table| &graph[table].name);
+            let mut names = names.map(|name| guest.as_ref().map_or(name.clone(), |it| it.unique_table(name)));
+            if names.all(|name| history.removed.contains(&name)) {
                 *firings = 0;
             }
         }
@@ -127,6 +130,41 @@ impl Replay {
         };
         graph.tables.iter().enumerate().map(versions).collect()
     }
+}
+
+/// Refuses a guest whose file gives a stage another rate than it had in the run, if the stage must tell the time by that.
+/// A guest has the rates of the streams that it reads, whatever its file says.
+fn check_rates(history: &History, guest: &GuestRecord, graph: &Graph) -> Result<()> {
+    let name = guest.unique_name();
+    let rate = |input: usize| graph[graph.inputs[input].stream].rate.to_string();
+    let is_right = |input: usize| input == 0 || guest.rates.get(input) == Some(&rate(input));
+    let changes = |&table: &TableId| {
+        let table = format!("{}.{}", guest.name, graph[table].name);
+        history.of(&table).any(|it| guest.owns(it) && it.from > guest.from)
+    };
+    for stage in
+        graph.stages.iter().filter(|it| it.tables.iter().any(changes) || it.op.starting_at(0.0).is_some())
+    {
+        // Where inputs meet, their rates agree.
+        let inputs = Vec::from_iter(stage.reads.iter().flat_map(|read| graph.inputs_behind(read.stream)));
+        let Some(&input) = inputs.first().filter(|_| !inputs.iter().any(|&it| is_right(it))) else {
+            continue;
+        };
+        let input_name = &graph.inputs[input].name;
+        let Some(had) = guest.rates.get(input) else {
+            bail!(
+                help = "save the history again, or give that guest a line such as `rates = [\"1\", \"1/8\"]` in guests.toml, \
+                        with the tokens of each input for each position",
+                "the history does not say which rate the input `{input_name}` of `{name}` had"
+            );
+        };
+        bail!(
+            help = "state that rate with `every` on the input, which changes nothing else",
+            "the input `{input_name}` of `{name}` had {had} of a token for each position, but this program gives it {}",
+            rate(input)
+        );
+    }
+    Ok(())
 }
 
 /// Refuses a program that is one of the run's guests and not its first, whose tables it would silently be given.

@@ -191,9 +191,7 @@ impl Client {
 
 fn sources(guest: &Loaded) -> Vec<TableSource> {
     let source = |table: TableId| match guest.table_file(table) {
-        _ if guest.is_replaced(table) || guest.program.defines.contains_key(&guest.graph[table].name) => {
-            TableSource::Given
-        }
+        _ if guest.is_given(table) => TableSource::Given,
         Some(_) => TableSource::File,
         None => TableSource::Program,
     };
@@ -267,8 +265,7 @@ impl Added {
         });
         let outputs = graph.outputs_called(name).into_iter().map(|output| graph.outputs[output].name.clone());
         let ends = graph.handovers(id, from).into_iter().filter(|_| replaces);
-        let ends = ends
-            .flat_map(|(at, ended)| ended.into_iter().map(move |it| (graph.outputs[it].name.clone(), at)));
+        let ends = ends.map(|end| (graph.outputs[end.output].name.clone(), end.at));
         Added {
             from,
             inputs: inputs.collect(),

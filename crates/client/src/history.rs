@@ -163,7 +163,7 @@ fn guests(graph: &Graph, view: &View) -> Vec<GuestRecord> {
     let guests = view.amendments.guests().filter_map(|entry| {
         let joined = graph.guests.iter().find(|it| it.id == entry.id && it.first.table < it.end.table)?;
         let mut origins = (joined.first.stage..joined.end.stage).map(|stage| graph.stages[stage].life.origin);
-        let first_rate = graph.tapped(entry.taps.first()?).map(|stream| graph[stream].rate);
+        let rates = Vec::from_iter(entry.taps.iter().filter_map(|tap| Some(graph[graph.tapped(tap)?].rate)));
         Some(GuestRecord {
             id: format!("{:016x}", entry.id),
             name: entry.name.clone(),
@@ -171,8 +171,9 @@ fn guests(graph: &Graph, view: &View) -> Vec<GuestRecord> {
             program: entry.program.file.clone(),
             defines: entry.program.defines.clone(),
             from: entry.from,
-            is_aligned: first_rate == Some(Rate { count: 1, per: 1 })
+            is_aligned: rates.first() == Some(&Rate { count: 1, per: 1 })
                 && origins.all(|it| it == entry.from.into()),
+            rates: rates.iter().map(Rate::to_string).collect(),
         })
     });
     guests.collect()

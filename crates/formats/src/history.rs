@@ -2,7 +2,7 @@
 //!
 //! `history.toml` lists the versions, and `guests.toml` the guests. Contents are `.npy` files named by their hash, so none is ever overwritten.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -28,6 +28,7 @@ pub struct History {
     /// A later update cannot act before this position. `None` if there can be no update.
     pub horizon: Option<Position>,
     /// The tables of stages that were removed before the horizon. No update can bear on the run's output any more.
+    /// A guest's are named by [`GuestRecord::unique_table`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub removed: Vec<String>,
     /// The guests that have tables, in the order in which they joined.
@@ -73,6 +74,9 @@ pub struct GuestRecord {
     pub from: Position,
     /// Whether its own positions are the run's less `from`, as a replay of it alone needs.
     pub is_aligned: bool,
+    /// For each input, how many tokens it had for each position, such as `1/8`. Earlier releases recorded none.
+    #[serde(default)]
+    pub rates: Vec<String>,
 }
 
 impl GuestRecord {
@@ -81,9 +85,18 @@ impl GuestRecord {
         self.alias.as_ref().unwrap_or(&self.name)
     }
 
+    /// A name for one of its own tables that no other guest's has.
+    pub fn unique_table(&self, table: &str) -> String {
+        format!("{}.{table}", self.unique_name())
+    }
+
+    /// What it calls a table of the run, if that may be one of its own.
+    fn own_name<'a>(&self, table: &'a str) -> Option<&'a str> {
+        table.strip_prefix(&self.name)?.strip_prefix('.')
+    }
+
     pub fn owns(&self, version: &Version) -> bool {
-        version.table.split_once('.').is_some_and(|(scope, _)| scope == self.name)
-            && version.alias == self.alias
+        self.own_name(&version.table).is_some() && version.alias == self.alias
     }
 }
 
@@ -167,7 +180,15 @@ impl History {
         if earlier.horizon.is_some() && last_forgotten >= earlier.horizon {
             return false;
         }
+        // The run forgets only guests that have left.
+        let left = earlier.guests.iter().filter(|old| self.guests.iter().all(|it| it.id != old.id));
+        let tables = left.flat_map(|guest| {
+            let versions = earlier.versions.iter().filter(|it| guest.owns(it));
+            versions.filter_map(|it| Some(guest.unique_table(guest.own_name(&it.table)?)))
+        });
+        let tables = BTreeSet::from_iter(tables);
         self.merge_guests(&earlier.guests);
+        self.removed.extend(tables);
         let begins =
             |old: &Version| self.of(&old.table).find(|it| it.alias == old.alias).map(|first| first.from);
         // Of a table whose stage has been retired, every version may be forgotten.
@@ -185,8 +206,15 @@ impl History {
                 earlier.iter().take_while(|it| it.id != guest.id).filter(|it| it.name == guest.name).count();
             let alias = (namesakes > 0).then(|| format!("{}#{}", guest.name, namesakes + 1));
             self.versions.iter_mut().filter(|it| guest.owns(it)).for_each(|it| it.alias.clone_from(&alias));
-            if earlier.iter().all(|it| it.id != guest.id) {
-                self.guests.push(GuestRecord { alias, ..guest });
+            let guest = GuestRecord { alias, ..guest };
+            for table in &mut self.removed {
+                if let Some(own) = guest.own_name(table) {
+                    *table = guest.unique_table(own);
+                }
+            }
+            match self.guests.iter_mut().find(|it| it.id == guest.id) {
+                Some(known) => *known = guest,
+                None => self.guests.push(guest),
             }
         }
     }

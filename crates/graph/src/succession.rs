@@ -124,8 +124,12 @@ impl Graph {
         let has_ended = main.end.is_some_and(|end| end < position);
         let is_wanted =
             |it: &&Endpoint| it.life.guest == main.guest && (has_ended || !it.life.is_over(position));
-        let mut open = Vec::from_iter(self.outputs.iter().filter(is_wanted).map(|output| output.stream));
-        let mut needed = BTreeSet::new();
+        self.stages_behind(self.outputs.iter().filter(is_wanted).map(|output| output.stream))
+    }
+
+    /// The stages that these streams depend on, or did until they retired.
+    pub fn stages_behind(&self, streams: impl IntoIterator<Item = StreamId>) -> BTreeSet<StageId> {
+        let (mut open, mut needed) = (Vec::from_iter(streams), BTreeSet::new());
         while let Some(stream) = open.pop() {
             let writer = self.writer(stream).filter(|&stage| needed.insert(stage));
             open.extend(writer.into_iter().flat_map(|stage| self[stage].all_reads()).map(|read| read.stream));

@@ -163,6 +163,13 @@ fn view() -> View {
         inheritance: section(json!({
             "originals": {"301": [1, 2, 3, 4, 5, 6, 7, 8]}, "links": {"302": {"from_table": 303, "until": 304}},
         })),
+        intents: section(json!({
+            "by_table": {"301": "Follows", "302": "Carried", "303": "Given", "304": "Own"}, "live_from": {"305": 306},
+        })),
+        switches: section(json!({
+            "ordered": [{"attempt": 301, "epoch": 302, "cut": 303}], "forgotten": 304,
+            "undo": [305, {"motive": {"Choice": {"is_forced": true}}, "without": [306], "target": "Best", "basis": [307]}],
+        })),
         subscriptions: section(json!([{
             "name": "s", "output": 301, "slice": {"beam": range(302, 303)}, "since": 304, "confirmed": 305,
             "is_best_effort": true,

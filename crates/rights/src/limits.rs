@@ -163,7 +163,7 @@ pub const MAX_GUEST_TABLES: usize = 256;
 pub const MAX_FAULT_BYTES: usize = 512;
 /// One plan. The largest layout of the standard chain on 1,000 nodes fits.
 pub const MAX_PLAN_BYTES: usize = 100 * KIB;
-/// Three plans in the log, one that is proposed, the operator's own, and two lists of nodes.
+/// Three plans in the log, one that is proposed, the operator's own, four lists of nodes, and the latest switches.
 pub const MAX_PLANS_BYTES: usize = 5 * MAX_PLAN_BYTES + 20 * KIB;
 /// Seventeen placements on 1,000 nodes. While it is full, input stays shared out as it was.
 pub const MAX_PLACEMENTS_BYTES: usize = 70 * KIB;

@@ -21,6 +21,8 @@ pub struct Loaded {
     contents: Vec<Contents>,
     /// The tables that [`Loaded::set_table`] has given other contents.
     replaced: BTreeSet<usize>,
+    /// The names of the tables that [`Loaded::mark_as_given`] was called for.
+    given: BTreeSet<String>,
 }
 
 /// Reads and checks a program file. `defines` are the `-D` settings.
@@ -59,7 +61,7 @@ pub fn load_complete(mut program: Program) -> Result<Loaded, Diagnostic> {
     let Checked { graph, contents } = checked;
     Stated::check(&program)?;
     crate::check_bands(&graph, &Stated::of(&program)?, None)?;
-    let loaded = Loaded { program, graph, contents, replaced: BTreeSet::new() };
+    let loaded = Loaded { program, graph, contents, replaced: BTreeSet::new(), given: BTreeSet::new() };
     Ok(loaded.with_longer_frame().unwrap_or(loaded))
 }
 
@@ -82,7 +84,7 @@ impl Loaded {
         let mut program = self.program.clone();
         program.defines.entry(Program::DEFAULT_FRAME.into()).or_insert(frame.to_string());
         let Checked { graph, contents } = program.check(&define).ok().filter(|it| it.graph.frame == frame)?;
-        Some(Loaded { program, graph, contents, replaced: BTreeSet::new() })
+        Some(Loaded { program, graph, contents, replaced: BTreeSet::new(), given: BTreeSet::new() })
     }
 
     /// The same program with more `-D` settings. Tables keep what [`Loaded::set_table`] has given them.
@@ -92,7 +94,7 @@ impl Loaded {
     ) -> Result<Loaded, Diagnostic> {
         let mut program = self.program.clone();
         program.defines.extend(defines);
-        let mut loaded = load_complete(program)?;
+        let mut loaded = Loaded { given: self.given.clone(), ..load_complete(program)? };
         for table in self.replaced.iter().copied().map(TableId) {
             let Table { name, shape } = &self.graph[table];
             let same = loaded.graph.table(name).filter(|&it| loaded.graph[it].shape == *shape);
@@ -124,6 +126,17 @@ impl Loaded {
     /// Whether a table's contents came by [`Loaded::set_table`], so that loading the program will not give them again.
     pub fn is_replaced(&self, table: TableId) -> bool {
         self.replaced.contains(&table.0)
+    }
+
+    /// Says that the contents which the program lists for a table are the caller's choice, and no mere default.
+    pub fn mark_as_given(&mut self, table: TableId) {
+        self.given.insert(self.graph[table].name.clone());
+    }
+
+    /// Whether the caller has chosen a table's contents. A program that takes over then inherits no others for it.
+    pub fn is_given(&self, table: TableId) -> bool {
+        let name = &self.graph[table].name;
+        self.is_replaced(table) || self.given.contains(name) || self.program.defines.contains_key(name)
     }
 
     /// The file that a table comes from, if any.

@@ -43,9 +43,9 @@ pub(super) const REPLACED: Subject = Subject {
     bugs: &[Bug {
         name: "let an old output go on after its program is replaced",
         breaks: "AtMostOnce",
-        file: "controller/plans/replacing.rs",
-        sound: "handovers.map(",
-        broken: "handovers.skip(1).map(",
+        file: "model/view/amendments.rs",
+        sound: "by_position.into_iter().map(",
+        broken: "by_position.into_iter().skip(1).map(",
     }],
     ..SLOW
 };

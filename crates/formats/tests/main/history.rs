@@ -53,6 +53,7 @@ fn a_guest_keeps_its_versions_when_its_name_is_used_again() {
             defines,
             from,
             is_aligned,
+            rates: Vec::new(),
         }];
         history
     };
@@ -62,6 +63,7 @@ fn a_guest_keeps_its_versions_when_its_name_is_used_again() {
         assert!(now.extend_back(&saved, None));
         saved = now;
     }
+    assert_eq!(saved.removed, ["scan#2.gains", "scan.gains"], "only the last still runs");
     let owned = saved.guests.iter().map(|guest| {
         let versions = saved.versions.iter().filter(|it| guest.owns(it));
         (guest.unique_name(), String::from_iter(versions.map(|it| it.origin.as_str())))

@@ -5,6 +5,7 @@ mod controller;
 mod dealing;
 mod detour;
 mod downlink;
+mod endings;
 mod isolation;
 pub(crate) mod keep_alive;
 mod link_budget;
@@ -37,7 +38,7 @@ use crate::machine::ms;
 use crate::model::resolved_view::{Build, ResolvedRun, ResolvedView};
 use crate::model::view::{Head, View};
 use crate::rng::{Rng, mix};
-use crate::{Link, Message, Net, Time, ViewVersion};
+use crate::{AnswerOffer, Link, Message, Net, Time, ViewVersion};
 
 /// The link on which a node hears itself, so that local and remote work take the same path.
 pub(crate) const MYSELF: Link = Link::Caller(u64::MAX);
@@ -92,6 +93,7 @@ pub(crate) struct Agent {
     rumour: Option<Rumour>,
     /// The oldest view under which a node understands our requests. It need not have heard of a plan that is only proposed.
     routing: ViewVersion,
+    last_ending: ViewVersion,
     /// How many nodes serve on this node's host.
     pub housemates: usize,
     next_tick: Time,
@@ -120,6 +122,7 @@ impl Agent {
             outbox: Outbox::new(mix(!seed)),
             rumour: None,
             routing: ViewVersion(0),
+            last_ending: ViewVersion(0),
             housemates: 0,
             next_tick: Time::ZERO,
         }
@@ -225,6 +228,13 @@ impl Agent {
             }
             (Link::Node(node), Message::Pong { .. }, _) => self.peers.downlink.note_pong(node),
             _ => {}
+        }
+        if let (
+            Link::Node(_),
+            Message::Answer { ending, .. } | Message::AnswerOffer(AnswerOffer { ending, .. }),
+        ) = (link, &message)
+        {
+            self.hear_of_ending(link, *ending);
         }
         match link {
             Link::Node(_) | Link::Controller if matches!(message, Message::Receiving) => {

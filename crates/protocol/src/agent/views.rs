@@ -95,6 +95,9 @@ impl Agent {
             if !self.view().routes_as(&old) {
                 self.routing = self.view().routing();
             }
+            if self.view().amendments.changed != old.amendments.changed {
+                self.last_ending = self.last_ending.max(self.view().amendments.last_ending());
+            }
             self.resolved.refresh();
             self.check_proposed_guest();
             if self.view().roster.changed != old.roster.changed {

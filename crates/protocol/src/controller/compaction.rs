@@ -90,12 +90,13 @@ fn versions<'a>(view: &'a View, guest: &Joined) -> impl Iterator<Item = &'a Tabl
     view.tables.iter().filter(|entry| (guest.first.table..guest.end.table).contains(&entry.table))
 }
 
-/// A history that lacks a later version of a table would replay wrongly. One that lacks the first has no such table.
+/// A history that lacks an update of a table would replay wrongly, even one that took the place of the first version.
+/// One that lacks the first itself has no such table.
 fn last_used_version(view: &View, guest: &Joined) -> Option<Position> {
-    versions(view, guest)
-        .filter_map(|entry| entry.from)
-        .filter(|&from| from > Position(0) && from < view.marks.floor)
-        .max()
+    let is_update =
+        |it: &&TableEntry| it.from > Some(Position(0)) || view.inheritance.has_had_updates(it.table);
+    let updates = versions(view, guest).filter(is_update).filter_map(|entry| entry.from);
+    updates.filter(|&from| from < view.marks.floor.min(view.marks.horizon)).max()
 }
 
 /// Whether no subscription to the history of the tables needs the records of this guest any more.

@@ -2,24 +2,31 @@
 //!
 //! The end first enters the view as a *fence*, and a node that knows of it serves no reader beyond it. Once every live
 //! node knows, the nodes are asked what they hold. All that was served without the fence came from that input.
+//! A process that is cut off meanwhile cannot get other input without news of the fence: see `agent/endings.rs`.
 //!
 //! The sources whose samples would be read otherwise from there on are fenced in the same view, and cannot open again
 //! until the check is over. So the nodes' answers also have all that those sources will ever store in ignorance of the end.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use retune_graph::Position;
+use retune_graph::{Graph, OutputEnd, Position};
 
 use crate::controller::ingest::Ingest;
-use crate::controller::ingest::endings::end_of_finished;
+use crate::controller::ingest::endings::{end_of_finished, end_of_initial};
 use crate::controller::observed::Observed;
 use crate::model::block::SourceId;
 use crate::model::view::Fence;
 use crate::wire::request::RequestError;
 use crate::{Time, ViewVersion};
 
-/// For each position, the outputs that are to end there.
-pub type Ends = BTreeMap<Position, Vec<usize>>;
+/// For each position, the outputs that must have no token beyond it.
+type Ends = BTreeMap<Position, Vec<usize>>;
+
+fn deadlines(graph: &Graph, ends: &[OutputEnd]) -> Ends {
+    let mut deadlines = Ends::new();
+    ends.iter().for_each(|end| deadlines.entry(graph.deadline(end)).or_default().push(end.output));
+    deadlines
+}
 
 /// The ends that are being checked. Each lapses after a tick in which nobody has asked about it.
 #[derive(Default)]
@@ -40,7 +47,7 @@ pub enum Verdict {
     Undecided,
     /// No reader has passed the ends. That stays true only if the caller adds them to this very draft.
     Clear,
-    /// The input has passed an end, so a reader may have too.
+    /// The input has passed an end, so a reader may have too. Or the floor has, although no token lay between.
     Overtaken,
 }
 
@@ -50,9 +57,10 @@ impl EndChecks {
         &mut self,
         seen: Observed,
         ingest: &mut Ingest,
-        ends: &Ends,
+        ends: &[OutputEnd],
         sources: &BTreeSet<SourceId>,
     ) -> Result<Verdict, RequestError> {
+        let ends = &deadlines(&seen.running().graph, ends);
         let begun = self.0.remove(ends).filter(|it| it.sources.is_superset(sources));
         let mut check = begun.unwrap_or_else(|| Check::new(seen, ends, sources.clone()));
         let verdict = check.judge(seen, ingest, ends)?;
@@ -74,6 +82,13 @@ impl EndChecks {
     pub fn fence(&self) -> Fence {
         self.0.values().flat_map(|check| check.fence.counts()).collect()
     }
+}
+
+/// Where these outputs can end at the earliest, if the nodes have `stored` so many tokens of each input. A reader may
+/// have had any token before that.
+pub fn earliest_end(seen: Observed, outputs: &[usize], stored: &[u64]) -> Position {
+    let served = end_of_finished(seen, outputs, stored).max(end_of_initial(seen, outputs, stored));
+    served.max(seen.view().marks.floor)
 }
 
 impl Check {
@@ -101,7 +116,7 @@ impl Check {
         let Some(stored) = self.known_since.and_then(|since| ingest.stored_since(seen, since)) else {
             return ingest.check_poll_is_timely(seen, self.began).and(Ok(Verdict::Undecided));
         };
-        let is_clear = ends.iter().all(|(&at, outputs)| end_of_finished(seen, outputs, &stored) <= at);
+        let is_clear = ends.iter().all(|(&at, outputs)| earliest_end(seen, outputs, &stored) <= at);
         Ok(if is_clear { Verdict::Clear } else { Verdict::Overtaken })
     }
 }

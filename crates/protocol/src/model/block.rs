@@ -186,6 +186,8 @@ pub struct Receipt {
     /// rest of the cluster has written off. It also has each [adoption](crate::model::view::Adoptions) that overrules
     /// part of a block of the holder's, or they might take the whole of that block for replicated.
     pub needs_view: ViewVersion,
+    /// Nothing that is made of the block goes to a reader under an older view, which may lack the end of an output.
+    pub ending: ViewVersion,
 }
 
 /// One line of a node's inventory.

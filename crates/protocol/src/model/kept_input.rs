@@ -26,7 +26,7 @@ impl KeptInput {
         failed_outputs(view).filter_map(move |(output, at, _)| {
             // The floor may have entered the failed firing's input before that was whole.
             let floor = view.marks.floor;
-            let from = unserved_from(graph, output)?.max(floor.min(at));
+            let from = unserved_from(graph, output)?.max(floor.min(at.max(once_kept_from(graph, output))));
             (floor <= from && !is_given_up(view, output, from)).then_some(KeptInput { from, output })
         })
     }
@@ -68,6 +68,12 @@ pub(crate) fn next_turn(graph: &Graph, output: &Endpoint) -> Position {
     turn.map_or(end(output), |turn| turn.floor().min(end(output)))
 }
 
+/// Where the last token of an output belongs. A long firing ends far beyond that.
+pub(crate) fn last_turn(graph: &Graph, output: &Endpoint) -> Position {
+    let turn = |count: u64| output.life.origin.after(count.saturating_sub(1), graph[output.stream].rate);
+    output.life.removal.map_or(Position(u64::MAX), |it| turn(it.count).floor().min(it.at))
+}
+
 /// Whether the operator has ended an output by `from`.
 pub(crate) fn is_given_up(view: &View, output: usize, from: Position) -> bool {
     view.amendments.log().iter().any(|entry| {
@@ -98,16 +104,26 @@ fn duties(graph: &Graph, input: usize, guest: Option<u64>) -> Vec<Range<Position
         let first = succession.terms(input).iter().find(|it| it.kind == TermKind::Scan);
         duties.push(Position(0)..first.map_or(Position(u64::MAX), |it| it.from));
     }
-    for pair in mains.windows(2).filter(|pair| pair[1].guest == guest) {
-        let (last, from) = (pair[0].guest, pair[1].from);
-        // The last program has used the input up to the end of the step that it had begun.
-        let end_of_step = |Endpoint { stream, life, .. }: &Endpoint| {
-            let tokens = life.origin.count_before(from.into(), graph[*stream].rate).min(life.max_count());
-            life.origin.after(tokens, graph[*stream].rate).floor()
-        };
-        let outputs = graph.outputs_of_input(input).into_iter().map(|it| &graph.outputs[it]);
-        let used = outputs.filter(|it| it.life.guest == last).map(|it| end_of_step(it).min(end(it)));
-        duties.push(used.fold(from, Position::max)..succession.end_of_scan(input, from));
-    }
+    let terms = mains.iter().skip(1).filter(|main| main.guest == guest);
+    duties.extend(terms.map(|main| main.from..succession.end_of_scan(input, main.from)));
     duties
+}
+
+/// How far release 572a65b0 let the floor pass a fault of this output: to the end of the longest step that the program
+/// before had begun. In a run that it stored, the input that is left stays kept.
+fn once_kept_from(graph: &Graph, output: usize) -> Position {
+    let ours = &graph.outputs[output];
+    let mut latest = Position(0);
+    for input in graph.inputs_behind(ours.stream) {
+        for pair in graph.mains(input).windows(2).filter(|pair| pair[1].guest == ours.life.guest) {
+            let end_of_step = |it @ Endpoint { stream, life, .. }: &Endpoint| {
+                let tokens = life.origin.count_before(pair[1].from.into(), graph[*stream].rate);
+                life.origin.after(tokens.min(life.max_count()), graph[*stream].rate).floor().min(end(it))
+            };
+            let outputs = graph.outputs_of_input(input).into_iter().map(|it| &graph.outputs[it]);
+            let before = outputs.filter(|it| it.life.guest == pair[0].guest);
+            latest = before.map(end_of_step).fold(latest, Position::max);
+        }
+    }
+    latest
 }

@@ -179,6 +179,7 @@ pub fn amended(graph: &Graph, amendment: &Amendment, build: Build) -> Result<Arc
             graph.with_removal(outputs, *at)
         }
         Amendment::Remove { outputs, at, fault: Some(fault) } => graph.with_fault(outputs, *at, fault),
+        Amendment::Trim(lengths) => graph.with_trim(lengths),
         Amendment::Retire { floor } => graph.with_retirement(*floor),
         Amendment::Gap { next } => graph.with_gap_until(*next),
         Amendment::Compacted(_) | Amendment::Fence(_) | Amendment::PastTakeovers(_) | Amendment::Main(_) => {

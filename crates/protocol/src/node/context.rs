@@ -61,7 +61,7 @@ impl Context {
             .get(node)
             .filter(|member| member.boot == self.boot && member.standing != Standing::Expelled)?;
         let (holder, needs_view) = (Holder { node, since: member.since }, roster.changed.max(self.overruled));
-        Some(Receipt { holder, roster: roster.changed, needs_view })
+        Some(Receipt { holder, roster: roster.changed, needs_view, ending: self.agent.last_ending() })
     }
 
     /// Call for each block that is synced, and for each that a new adoption may concern, before the next receipt.

@@ -352,13 +352,13 @@ fn check_table_names<'a>(names: impl IntoIterator<Item = &'a String>) -> Checked
     at_most("the length of the tables' names", bytes, crate::limits::MAX_TABLES_BYTES)
 }
 
-/// Whether there is room for one more amendment, and then to remove so many outputs. Guests leave a quarter of the
+/// Whether there is room for the `next` amendments, and then to remove so many outputs. Guests leave a quarter of the
 /// room to removals and faults.
-pub(crate) fn check_amendments(amendments: &Amendments, next: &Amendment, outputs: usize) -> Checked {
+pub(crate) fn check_amendments(amendments: &Amendments, next: &[Amendment], outputs: usize) -> Checked {
     const ENTRY_BYTES: usize = 32;
-    let reserve = if let Amendment::Add(_) = next { MAX_AMENDMENTS_BYTES / 4 } else { 0 };
-    let bytes =
-        encoded_bytes(&(amendments.log(), &amendments.succession, next)) + (outputs + 1) * ENTRY_BYTES;
+    let reserve = if let [Amendment::Add(_)] = next { MAX_AMENDMENTS_BYTES / 4 } else { 0 };
+    let bytes = encoded_bytes(&(amendments.log(), &amendments.succession, next))
+        + (outputs + next.len()) * ENTRY_BYTES;
     at_most("the size in bytes of the run's amendments", bytes, MAX_AMENDMENTS_BYTES - reserve)
 }
 

@@ -62,6 +62,8 @@ pub struct AnswerOffer {
     pub parts: usize,
     pub crc: u32,
     pub epoch: Option<Epoch>,
+    /// As in [`Message::Answer`].
+    pub ending: ViewVersion,
 }
 
 impl AnswerOffer {
@@ -129,6 +131,8 @@ pub enum Message {
         id: u64,
         crc: u32,
         epoch: Option<Epoch>,
+        /// Nothing that is made of it goes to a reader under an older view, which may lack the end of an output.
+        ending: ViewVersion,
     },
     Bid(Bid),
 

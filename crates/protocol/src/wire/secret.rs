@@ -93,6 +93,7 @@ mod tests {
             holder: Holder { node: NodeId(node), since: ViewVersion(1) },
             roster: ViewVersion(1),
             needs_view: ViewVersion(1),
+            ending: ViewVersion(1),
         };
         let (key, block) = (ReceiptKey([1; 32]), label(b"samples"));
         let signed = key.sign(block, receipt(0));

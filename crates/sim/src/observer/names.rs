@@ -28,6 +28,7 @@ pub(super) fn unduly_changed(
         Amendment::Add(GuestEntry { from: at, .. })
         | Amendment::Remove { at, .. }
         | Amendment::Evict { at, .. } => [floor.min(at), at],
+        Amendment::Trim(_) => [floor; 2],
         Amendment::Retire { floor } => [floor, end],
         Amendment::Gap { .. }
         | Amendment::Compacted(_)

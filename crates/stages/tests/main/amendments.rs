@@ -121,15 +121,15 @@ fn an_output_that_is_handed_over_reaches_the_first_token_of_the_guest() {
         let stage = resampling(pop, peek, 1);
         for at in [100, 101, 103] {
             let graph = join(&stage, 0, &stage, "x", at);
-            let ended = graph.with_removal(&[0], graph.handover(0, Position(at)));
+            let ended = graph.with_removal(&[0], graph.handover(0, Position(at), None).at);
             assert_eq!(
                 ended.outputs[0].life.max_count(),
                 at.div_ceil(pop),
                 "pop {pop}, peek {peek}, at {at}"
             );
             // Nobody takes over anywhere else, or from the guest itself.
-            assert_eq!(graph.handover(0, Position(at + 1)), Position(at + 1));
-            assert_eq!(graph.handover(1, Position(at)), Position(at));
+            assert_eq!(graph.handover(0, Position(at + 1), None).at, Position(at + 1));
+            assert_eq!(graph.handover(1, Position(at), None).at, Position(at));
         }
     }
 }
@@ -156,7 +156,7 @@ fn an_output_ends_at_the_soonest_fault_of_a_position() {
 fn replace(host: &Graph, id: u64, guest: &Graph, from: u64) -> Graph {
     let both = join(host, id, guest, "x", from);
     let removals = both.handovers(id, Position(from));
-    stated(removals.into_iter().fold(both, |graph, (at, outputs)| graph.with_removal(&outputs, at)), &[])
+    stated(removals.into_iter().fold(both, |graph, end| graph.with_removal(&[end.output], end.at)), &[])
 }
 
 /// Each main program of a run that an earlier release stored, with its start. Retirement must not change them.
@@ -249,7 +249,7 @@ fn a_mend_comes_before_the_guests_that_ran_beside_the_failed_scan() {
     ] {
         let (copy, program) = (resampling(1, 1, 1), resampling(step, step, 1));
         let graph = join(&resampling(16, 16, 1), 1, &program, "x", scan);
-        let graph = graph.with_removal(&[0], graph.handover(0, Position(scan)));
+        let graph = graph.with_removal(&[0], graph.handover(0, Position(scan), None).at);
         let failed = fail(&join(&graph, 2, &copy, "x", monitor), 1, fault);
         let failures =
             [Failure { stream: failed.outputs[1].stream, next_stream: StreamId(failed.streams.len()) }];

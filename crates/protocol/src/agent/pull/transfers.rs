@@ -265,7 +265,14 @@ mod tests {
     use crate::model::block::checksum;
 
     fn offer(transfers: &mut Transfers, from: u32, id: u64, parts: usize, urgency: Urgency) {
-        let offer = AnswerOffer { id, len: parts * ANSWER_PART_BYTES, parts, crc: 0, epoch: None };
+        let offer = AnswerOffer {
+            id,
+            len: parts * ANSWER_PART_BYTES,
+            parts,
+            crc: 0,
+            epoch: None,
+            ending: Default::default(),
+        };
         transfers.offer(NodeId(from), offer, Rank { urgency, position: Position(id), yields: true });
     }
 
@@ -299,7 +306,14 @@ mod tests {
     fn what_a_runner_lacks_of_its_frames_does_not_give_way_to_newer_input() {
         let (mut transfers, mut agent) = (Transfers::default(), Agent::new(build, 1));
         offer(&mut transfers, 0, 0, 3, Urgency::Live);
-        let block = AnswerOffer { id: 1, len: 2 * ANSWER_PART_BYTES, parts: 2, crc: 0, epoch: None };
+        let block = AnswerOffer {
+            id: 1,
+            len: 2 * ANSWER_PART_BYTES,
+            parts: 2,
+            crc: 0,
+            epoch: None,
+            ending: Default::default(),
+        };
         transfers.offer(
             NodeId(1),
             block,
@@ -324,7 +338,14 @@ mod tests {
     fn an_answer_that_two_nodes_offer_crosses_once_even_if_one_is_lost_on_the_way() {
         let (mut transfers, mut agent) = (Transfers::default(), Agent::new(build, 1));
         let value = Bytes::from_iter(0..100);
-        let offer = AnswerOffer { id: 7, len: 100, parts: 3, crc: checksum(&value), epoch: None };
+        let offer = AnswerOffer {
+            id: 7,
+            len: 100,
+            parts: 3,
+            crc: checksum(&value),
+            epoch: None,
+            ending: Default::default(),
+        };
         let rank = Rank { urgency: Urgency::Live, position: Position(0), yields: true };
         (0..2).for_each(|node| transfers.offer(NodeId(node), offer, rank));
         assert_eq!(grants(&mut transfers, &mut agent), [(0, 7, 0), (1, 7, 1), (0, 7, 2)]);

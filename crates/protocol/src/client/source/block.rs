@@ -318,6 +318,7 @@ mod tests {
             holder: Holder { node: NodeId(0), since: version },
             roster: version,
             needs_view: version,
+            ending: version,
         };
         block.copies[holder].state = State::Stored(SignedReceipt { receipt, signature: Default::default() });
         block.give_up_relays(&mut agent, &mut Lanes::default());

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use retune_graph::{Endpoint, Fault, Graph, Position, Slice};
+use retune_graph::{Endpoint, Fault, Graph, OutputEnd, Position, Slice};
 
 use super::Switcher;
 use super::cut::{earliest_cut, earliest_live_cut, has_lost_none};
@@ -68,7 +68,8 @@ pub struct Baggage {
 pub enum End {
     /// An earlier removal ends them there, which is soon enough.
     Already(Position),
-    New(Position),
+    /// They all have the same position.
+    New(Vec<OutputEnd>),
 }
 
 impl Amending {
@@ -90,6 +91,9 @@ impl Amending {
         if matches!(amendment, Amendment::Add(_)) {
             check_disks(&planner.view, &graph, planner.run.longest_span())?;
         }
+        if let (Amendment::Add(guest), false) = (&amendment, force) {
+            check_flags_fit(&graph, guest)?;
+        }
         let before = std::mem::replace(&mut planner.run.graph, graph);
         if let Amendment::Retire { .. } = amendment
             && let Some((approved, target)) = planner.kept_plan(&before, &reason)?
@@ -105,6 +109,29 @@ impl Amending {
         let target = if let Target::Plan(_) = asked { Target::Best } else { asked.clone() };
         Ok(Amending { approved, amendment, target })
     }
+}
+
+/// Refuses a guest that would pair samples with the flags of others, because it begins with the next token of each.
+fn check_flags_fit(graph: &Graph, guest: &GuestEntry) -> Result<(), String> {
+    let taps = Vec::from_iter(graph.taps(guest.id).map(|(tap, tapped, _)| {
+        let outputs = graph.writer(tap.writes[0].stream).map_or(Vec::new(), |tap| graph.outputs_after(tap));
+        (tap.life.origin, Vec::from_iter(graph.inputs_behind(tapped)), outputs)
+    }));
+    for (first, second) in taps.iter().flat_map(|first| taps.iter().map(move |second| (first, second))) {
+        let (&[samples], &[flags]) = (&first.1[..], &second.1[..]) else { continue };
+        let are_paired = first.2.iter().any(|output| second.2.contains(output));
+        if graph.flag_stretch(samples, flags).is_some() && are_paired && first.0 != second.0 {
+            return Err(format!(
+                "`{}` would begin its samples at position {} and their flags `{}` at {}, and so pair each with the flags \
+                 of others; start it where both have a token, or all the same with --force (`force` in Python and HTTP)",
+                guest.name,
+                first.0.floor().0,
+                graph.inputs[flags].name,
+                second.0.floor().0
+            ));
+        }
+    }
+    Ok(())
 }
 
 impl Switcher {
@@ -289,7 +316,7 @@ fn checked_baggage(
     });
     let subscriptions = subscriptions.collect::<Result<Vec<_>, RequestError>>()?;
     check_room_to_subscribe(seen, &subscriptions)?;
-    check_amendments(&view.amendments, &amending.amendment, new.outputs.kept().len())
+    check_amendments(&view.amendments, std::slice::from_ref(&amending.amendment), new.outputs.kept().len())
         .map_err(|error| format!("this run has as many guests as it has room for: {error}"))?;
     if let Amendment::Add(guest) = &amending.amendment {
         check_backlog(seen, new, guest.from)?;
@@ -365,23 +392,34 @@ pub fn find_end(
     let lead = END_LEAD * (1 << attempts.min(MAX_DOUBLINGS));
     let soonest = Position(reached.0 + seen.flow().ingress.over(lead));
     let earliest = if discard_unread { floor } else { Position(soonest.0.next_multiple_of(graph.frame)) };
-    let ends = outputs.iter().map(|&output| graph.outputs[output].life.removal.map(|it| it.at));
-    let handover = |at| outputs.iter().map(|&output| graph.handover(output, at)).fold(at, Position::max);
-    let wanted = at.map_or(earliest, |at| if discard_unread { at } else { handover(at) });
-    if let Some(Some(end)) = ends.max_by_key(|end| end.unwrap_or(Position(u64::MAX)))
-        && end <= wanted
-    {
+    let start = at.unwrap_or(earliest);
+    let end = |&output: &usize| match at.is_some() && !discard_unread {
+        true => graph.handover(output, start, None),
+        false => graph.plain_end(output, start),
+    };
+    let mut ends = Vec::from_iter(outputs.iter().map(end));
+    let wanted = ends.iter().map(|end| end.at).fold(start, Position::max);
+    ends.iter_mut().for_each(|end| end.at = wanted);
+    if let Some(end) = earlier_end(graph, &ends) {
         return Ok(End::Already(end));
     }
-    if wanted < earliest.min(soonest) {
+    if ends.iter().any(|end| graph.deadline(end) < earliest.min(soonest)) {
         let earliest = if discard_unread { floor } else { to_name(seen, reached, 3 * lead) }.0;
         return Err(format!(
             "too late to end at {}; the earliest position that will do is {earliest}",
-            wanted.0
+            start.0
         )
         .into());
     }
-    Ok(End::New(wanted))
+    Ok(End::New(ends))
+}
+
+/// Where the last of these outputs ends already, if none goes beyond the end that is wanted.
+pub fn earlier_end(graph: &Graph, ends: &[OutputEnd]) -> Option<Position> {
+    ends.iter().try_fold(Position(0), |last, end| {
+        let removal = graph.outputs[end.output].life.removal.filter(|_| !graph.is_shortened_by(end))?;
+        Some(last.max(removal.at))
+    })
 }
 
 /// Refuses to take its last output from an input. A guest that hangs must be given up all the same, if it holds up others.

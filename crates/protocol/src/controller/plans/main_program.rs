@@ -3,7 +3,7 @@
 
 use retune_graph::{Endpoint, Graph, MainTerm, Mend, Position, Succession, TermKind};
 
-use crate::model::kept_input::{KeptInput, end, is_given_up, next_turn, unserved_from};
+use crate::model::kept_input::{KeptInput, end, is_given_up, last_turn, next_turn, unserved_from};
 use crate::model::view::{GuestEntry, View};
 use crate::wire::request::{Addition, RequestError};
 
@@ -104,9 +104,10 @@ pub fn with_removal(view: &View, old: &Graph, ending: &Ending) -> Result<Graph, 
 /// Refuses a `--next` that has had no effect, and is not so already.
 pub fn check_named(graph: &Graph, ending: &Ending) -> Result<(), RequestError> {
     let removed = graph.outputs[ending.outputs[0]].life.guest;
+    let from = ending.asked.map_or(ending.at, |asked| asked.min(ending.at));
     for name in ending.next {
         let guest = guest_called(graph, name)?;
-        let follows = |input| graph.mains_from(input, ending.at).iter().any(|main| main.guest == Some(guest));
+        let follows = |input| graph.mains_from(input, from).iter().any(|main| main.guest == Some(guest));
         if removed == Some(guest) || !(0..graph.inputs.len()).any(follows) {
             return Err(format!(
                 "`{name}` would not take over; --next applies where the main program's last output of an input is \
@@ -167,7 +168,10 @@ impl<'a> Draft<'a> {
         let ended = self.latest(input, guest, end);
         let is_timely = |&start: &Position| {
             start < ended
-                && self.outputs(input, guest).iter().any(|&it| ended <= self.graph.handover(it, start))
+                && self
+                    .outputs(input, guest)
+                    .iter()
+                    .any(|&it| ended <= self.graph.handover(it, start, None).at)
         };
         start.filter(is_timely).unwrap_or(ended)
     }
@@ -291,7 +295,7 @@ impl<'a> Draft<'a> {
             let place = self.terms[input].iter().position(|it| guest.is_some() && *it == term);
             let until =
                 self.terms[input].get(place.map_or(0, |it| it + 1)).map_or(Position(u64::MAX), |it| it.from);
-            if ended >= until {
+            if cut >= until {
                 continue;
             }
             let rest = cut.max(term.from)..until;
@@ -330,7 +334,8 @@ impl<'a> Draft<'a> {
             let it = &graph.outputs[output];
             let from = rest.start.max(it.life.from);
             let has_failed = view.amendments.end_of(output).is_some() && !is_given_up(view, output, from);
-            it.life.guest != removed && (end(it) > from || (has_failed && is_held(it.life.guest)))
+            let has_more = end(it) > from && last_turn(graph, it) >= from;
+            it.life.guest != removed && (has_more || (has_failed && is_held(it.life.guest)))
         };
         let outputs = graph.outputs_of_input(input).into_iter().filter(goes_on).map(|it| &graph.outputs[it]);
         let mut guests = Vec::from_iter(outputs.filter(|it| it.life.guest.is_some()));

@@ -15,7 +15,7 @@ use crate::controller::observed::Observed;
 use crate::controller::progress::reports::Reader;
 use crate::machine::ms;
 use crate::model::succession::owners;
-use crate::model::view::{PlanEntry, Plans};
+use crate::model::view::{Motive, PlanEntry, Plans};
 use crate::settings::{CONTACT_TIMEOUT, PROBATION_TIMEOUT};
 use crate::wire::report::NodeReport;
 use crate::wire::request::Target;
@@ -26,16 +26,6 @@ const STRETCH: Duration = ms(1000);
 /// Force excuses a plan that is short of cores. One that falls far behind while no node uses this part of a core is
 /// short of links, and holds up the input on them too.
 const BUSY_CORE: f64 = 1.0 / 3.0;
-
-/// Who has called for a switch.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub enum Motive {
-    /// Nodes have come or are leaving, or the program is amended.
-    #[default]
-    Need,
-    /// The operator or the tuner. `is_forced` if the plan is wanted even though the cores cannot carry it.
-    Choice { is_forced: bool },
-}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Verdict {
@@ -189,16 +179,21 @@ impl Probation {
         }
     }
 
-    /// For a plan that an earlier leader has committed, or that was kept before its readers had passed it. Neither the
-    /// pace of the old plan is known then, nor what was asked for before.
+    /// For a plan that an earlier leader has committed, or that was kept before its readers had passed it. The pace of
+    /// the old plan is not known then.
     pub fn resumed(seen: Observed) -> Option<Probation> {
         let (epoch, mut before) = (seen.view().undoable()?, (*seen.view().plans).clone());
-        let old = &before.log[before.log.len() - 2].plan;
-        before.target = match before.target {
-            Target::Plan(_) => Target::Plan((**old).clone()),
-            _ => Target::Best,
-        };
-        let mut probation = Probation::new(seen, epoch, Motive::Need, &before);
+        let old = Target::Plan((*before.log[before.log.len() - 2].plan).clone());
+        let mut motive = Motive::Need;
+        match seen.view().switches.undo_of(epoch).cloned() {
+            Some(undo) => {
+                (before.without, before.basis) = (undo.without, undo.basis);
+                (before.target, motive) = (undo.target.unwrap_or(old), undo.motive);
+            }
+            // An earlier release has stored no such record.
+            None => before.target = if let Target::Plan(_) = before.target { old } else { Target::Best },
+        }
+        let mut probation = Probation::new(seen, epoch, motive, &before);
         // Readers take a while to find a new leader.
         (probation.least_rate, probation.progress.awaited) = (None, seen.now + CONTACT_TIMEOUT);
         Some(probation)
@@ -348,5 +343,41 @@ impl Undoing {
     pub fn is_over(&mut self, seen: Observed) -> bool {
         self.progress.follow(seen);
         seen.view().marks.live >= self.end || self.progress.is_at_rest(seen)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::controller::log::edit;
+    use crate::controller::observed::Scene;
+    use crate::fixture;
+    use crate::model::view::{Undo, View};
+
+    #[test]
+    fn a_new_leader_undoes_all_that_a_switch_has_changed() {
+        let pinned = Target::Plan((*fixture::view().plans.log[0].plan).clone());
+        for target in [Target::Layout("dealt".into()), pinned] {
+            let mut scene = Scene::new(fixture::view());
+            let plans = edit!(scene, plans);
+            (plans.without, plans.target, plans.basis) =
+                (vec![NodeId(2)], target, vec![NodeId(0), NodeId(1)]);
+            let (before, epoch) = (plans.clone(), Epoch(2));
+            plans.log.push(PlanEntry { epoch, cut: Position(8), ..before.log[0].clone() });
+            (plans.without, plans.target) = (Vec::new(), Target::Best);
+            plans.basis.push(NodeId(2));
+            edit!(scene, switches).commit(
+                epoch,
+                Undo::to(&before, Motive::Choice { is_forced: false }),
+                None,
+            );
+
+            let stored = scene.seen().view().update_since(Default::default()).entries();
+            let scene = Scene::new(View::from_entries(&stored).unwrap());
+            let mut plans = (*scene.seen().view().plans).clone();
+            let basis = Probation::resumed(scene.seen()).unwrap().undo(&mut plans);
+            assert_eq!((basis, plans.without), (before.basis, before.without));
+            assert_eq!(format!("{:?}", plans.target), format!("{:?}", before.target));
+        }
     }
 }

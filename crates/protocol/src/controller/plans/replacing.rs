@@ -13,18 +13,12 @@ use super::planner::{Approved, Planner, Refusal};
 use super::switch::Overlap;
 use crate::limits::MAX_TOKEN;
 use crate::machine::ms;
-use crate::model::view::{Amendment, GuestEntry};
+use crate::model::view::GuestEntry;
 use crate::settings::{BEARABLE, MAX_STALL};
 use crate::wire::bounds::check_plan;
 
 /// A replacement that is expected to answer later than the old program by more than this is refused.
 const MAX_STEP: Duration = MAX_STALL.saturating_sub(ms(50));
-
-/// What is committed after a replacement. `graph` has it as a guest already.
-pub fn removals(graph: &Graph, guest: &GuestEntry) -> impl Iterator<Item = Amendment> + use<> {
-    let handovers = graph.handovers(guest.id, guest.from).into_iter();
-    handovers.map(|(at, outputs)| Amendment::Remove { outputs, at, fault: None })
-}
 
 /// A plan for the planner's graph, which has both the old program and its replacement.
 ///
@@ -37,7 +31,7 @@ pub(super) fn plan_replacement(
 ) -> Result<Approved, Refusal> {
     let both = &planner.run.graph;
     check_reads_the_inputs(both, guest)?;
-    let ended = both.handovers(guest.id, guest.from).into_values().flatten().collect::<Vec<_>>();
+    let ended = Vec::from_iter(both.handovers(guest.id, guest.from).iter().map(|end| end.output));
     let mut alone = planner.clone();
     alone.run.graph =
         Arc::new(both.with_removal(&ended, guest.from).with_retirement(Position(2 * MAX_TOKEN)));

@@ -48,7 +48,7 @@ impl SourceNotes {
         replaces: bool,
     ) -> Result<BTreeSet<SourceId>, RequestError> {
         let ends = joined.handovers(guest.id, guest.from).into_iter().filter(|_| replaces);
-        let amended = ends.fold(joined.clone(), |graph, (at, outputs)| graph.with_removal(&outputs, at));
+        let amended = ends.fold(joined.clone(), |graph, end| graph.with_removal(&[end.output], end.at));
         self.check((seen, ingest), &amended, guest.from)
     }
 

@@ -7,6 +7,7 @@
 
 pub mod eviction;
 pub mod flow;
+mod forebears;
 pub mod frontier;
 pub mod history;
 pub mod inheriting;
@@ -17,6 +18,7 @@ mod readers;
 pub mod reports;
 mod savers;
 pub mod subscriptions;
+pub mod table_draft;
 pub mod tables;
 mod trail;
 pub mod watermarks;

@@ -58,7 +58,8 @@ pub fn tables_with(
     let mut tables = seen.view().tables.to_vec();
     tables.retain(|old| old.from.is_some() || old.table != entry.table);
     tables.push(TableEntry { from: None, expired: false, ..entry.clone() });
-    let reserved = encoded_bytes(&*seen.view().inheritance) + Inheritance::TABLE_BYTES;
+    let reserved =
+        encoded_bytes(&(&*seen.view().inheritance, &*seen.view().intents)) + Inheritance::TABLE_BYTES;
     let forgotten = make_room(seen, &mut tables, &[entry.table], reserved)?;
     Ok((tables, forgotten))
 }

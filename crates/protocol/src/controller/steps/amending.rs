@@ -2,24 +2,24 @@
 
 use std::collections::BTreeSet;
 
-use retune_graph::{Graph, Life, Position, StageId, Succession};
+use retune_graph::{Graph, Life, OutputEnd, Position, StageId, Succession};
 
 use crate::controller::Controller;
 use crate::controller::callers::admission::check_room_to_subscribe;
 use crate::controller::compaction::{Compaction, due_compaction};
 use crate::controller::deadlines::Cause;
-use crate::controller::end_checks::{Ends, Verdict};
-use crate::controller::ingest::endings::{end_of_finished, end_of_initial};
+use crate::controller::end_checks::{Verdict, earliest_end};
 use crate::controller::log::edit;
 use crate::controller::observed::observed;
 use crate::controller::plans::amending::{
-    Amending, Baggage, End, are_stored, can_start_at, check_inputs_stay_read, find_end, shortened,
+    Amending, Baggage, End, are_stored, can_start_at, check_inputs_stay_read, earlier_end, find_end,
+    shortened,
 };
 use crate::controller::plans::main_program::{self, Ending, Role, check_named, kept_for};
 use crate::controller::plans::planner::Refusal;
-use crate::controller::plans::replacing::removals;
 use crate::controller::progress::eviction::due_eviction;
-use crate::controller::progress::inheriting::{self, Bequest, Tables};
+use crate::controller::progress::inheriting;
+use crate::controller::progress::table_draft::Tables;
 use crate::controller::requests::{NotDone, Outcome, Pending, wait_for};
 use crate::controller::stored_succession::inferred_succession;
 use crate::model::block::SourceId;
@@ -80,30 +80,9 @@ impl Controller {
     ) -> Result<(Succession, Tables), RequestError> {
         let (old, role) = (&self.observed().running().graph, &baggage.role);
         let joined = main_program::with_guest(self.view(), old, joined, guest, role)?;
-        self.source_notes.check_guest(
-            (self.observed(), &self.ingest),
-            &joined,
-            guest,
-            *role == Role::Replacement,
-        )?;
-        let mended =
-            joined.succession.mends.iter().find(|it| it.guest == guest.id).and_then(|it| it.outputs.last());
-        let takes_over =
-            |&input: &usize| joined.succession.terms(input).iter().any(|it| it.guest == Some(guest.id));
-        let bequest = match (mended, (0..old.inputs.len()).find(takes_over)) {
-            _ if *role == Role::Replacement => Bequest::All,
-            (Some(&output), _) => Bequest::Of(old.outputs[output].life.guest),
-            (None, Some(input)) => Bequest::Of(old.main_at(input, guest.from).guest),
-            (None, None) => Bequest::None,
-        };
-        let tables = inheriting::with_guest(
-            self.observed(),
-            &joined,
-            guest,
-            &baggage.tables,
-            &baggage.carrying,
-            bequest,
-        )?;
+        let (Baggage { tables, carrying, .. }, replaces) = (baggage, *role == Role::Replacement);
+        self.source_notes.check_guest((self.observed(), &self.ingest), &joined, guest, replaces)?;
+        let tables = inheriting::with_guest(self.observed(), &joined, guest, tables, carrying, replaces)?;
         Ok((joined.succession, tables))
     }
 
@@ -128,8 +107,7 @@ impl Controller {
         let Some(stored) = self.ingest.stored_since(observed!(self), since) else {
             return self.ingest.await_inventory_poll(self.observed(), since);
         };
-        let end = end_of_finished(self.observed(), outputs, &stored);
-        Ok(*pending.finished.insert(end.max(end_of_initial(self.observed(), outputs, &stored))))
+        Ok(*pending.finished.insert(earliest_end(self.observed(), outputs, &stored)))
     }
 
     /// Whether the proposed plan may be committed now, as far as the outputs go that it ends and the sources that it
@@ -148,7 +126,7 @@ impl Controller {
         if !replaces && sources.is_empty() {
             return Ok(true);
         }
-        let ends = if replaces { joined.handovers(guest.id, guest.from) } else { Ends::new() };
+        let ends = if replaces { joined.handovers(guest.id, guest.from) } else { Vec::new() };
         match self.check_ends(&ends, &sources)? {
             Verdict::Undecided => Ok(false),
             Verdict::Clear => Ok(true),
@@ -158,7 +136,11 @@ impl Controller {
         }
     }
 
-    fn check_ends(&mut self, ends: &Ends, sources: &BTreeSet<SourceId>) -> Result<Verdict, RequestError> {
+    fn check_ends(
+        &mut self,
+        ends: &[OutputEnd],
+        sources: &BTreeSet<SourceId>,
+    ) -> Result<Verdict, RequestError> {
         let verdict = self.end_checks.check(observed!(self), &mut self.ingest, ends, sources);
         self.publish_fence();
         sources.iter().for_each(|&source| self.fence_source(source));
@@ -208,7 +190,8 @@ impl Controller {
         edit!(self, amendments).proposed = None;
         self.amend(amendment);
         let graph = self.observed().running().graph.clone();
-        replacement.iter().flat_map(|guest| removals(&graph, guest)).for_each(|removal| self.amend(removal));
+        let ends = replacement.map_or(Vec::new(), |guest| graph.handovers(guest.id, guest.from));
+        Amendment::ending(&graph, &ends).into_iter().for_each(|ending| self.amend(ending));
         unclaimed.into_iter().for_each(|name| self.await_first_readers(graph.outputs_called(&name)));
         // A best-effort reader that returns must still learn what it has missed. And only the subscriptions of an output
         // that has failed show whether input is to be kept for it, so a best-effort one must not outlast those that hold.
@@ -247,7 +230,9 @@ impl Controller {
     }
 
     fn amend(&mut self, amendment: Amendment) {
-        let version = self.log.next();
+        // That would rename the snapshot at the floor, and the nodes would free it. The input before it is gone.
+        let (version, floor) = (self.log.next(), self.view().marks.floor);
+        assert!(amendment.position().is_none_or(|at| at >= floor), "an amendment lies below the floor");
         edit!(self, amendments).push(version, amendment);
         edit!(self, amendments).succession.get_or_insert_default();
         self.log.draft.refresh();
@@ -272,14 +257,22 @@ impl Controller {
         }
         let finished =
             if discard_unread { self.view().marks.floor } else { self.poll_finished(&outputs, pending)? };
-        let has_ended_by =
-            |at| outputs.iter().all(|&it| graph.outputs[it].life.removal.is_some_and(|it| it.at <= at));
-        let end = match pending.fenced.take().filter(|&at| !has_ended_by(at)) {
-            Some(at) => End::New(at),
+        let end = match pending.fenced.take().filter(|ends| earlier_end(&graph, ends).is_none()) {
+            Some(ends) => End::New(ends),
             None => find_end(self.observed(), &outputs, finished, at, discard_unread, pending.attempts)?,
         };
         let ending = |end| Ending { outputs: &outputs, at: end, asked: at, next, drop, discard_unread };
-        let wanted = match end {
+        // The last tokens of a long firing may reach beyond the term of a guest that is to take over.
+        let hands_over = |end| {
+            at.is_some_and(|at| at < end && !discard_unread)
+                && end >= self.view().marks.floor
+                && main_program::with_removal(self.view(), &graph, &ending(end))
+                    .is_ok_and(|ended| ended.succession != graph.succession)
+        };
+        let ends = match end {
+            End::Already(end) if hands_over(end) => {
+                outputs.iter().map(|&it| graph.plain_end(it, end)).collect()
+            }
             End::Already(end) => {
                 match self.kept_to_discard(&outputs, at).filter(|_| discard_unread) {
                     Some(from) => self.discard_kept_input(&ending(from))?,
@@ -287,17 +280,18 @@ impl Controller {
                 }
                 return Ok(Reply::Amended { at: end });
             }
-            End::New(at) => at,
+            End::New(ends) => ends,
         };
+        let wanted = ends[0].at;
         check_inputs_stay_read(&graph, &outputs, wanted, discard_unread)?;
         let ended = main_program::with_removal(self.view(), &graph, &ending(wanted))?;
         if !discard_unread {
             // A guest may take over as the main program.
             let sources = self.source_notes.check((self.observed(), &self.ingest), &ended, wanted)?;
-            match self.check_ends(&Ends::from([(wanted, outputs.clone())]), &sources)? {
+            match self.check_ends(&ends, &sources)? {
                 Verdict::Clear => {}
                 Verdict::Undecided => {
-                    pending.fenced = Some(wanted);
+                    pending.fenced = Some(ends);
                     return wait_for(Cause::Nodes);
                 }
                 Verdict::Overtaken => {
@@ -307,19 +301,19 @@ impl Controller {
                 }
             }
         }
-        self.commit_removal(&ending(wanted), ended)?;
+        self.commit_removal(&ends, ended, drop)?;
         self.decide(None, format!("the operator removed `{name}` at position {}", wanted.0));
         Ok(Reply::Amended { at: wanted })
     }
 
-    fn commit_removal(&mut self, ending: &Ending, ended: Graph) -> Result<(), RequestError> {
-        let removed = ended.outputs[ending.outputs[0]].life.guest;
-        let tables = inheriting::with_handover(self.observed(), &ended, removed, ending.drop)?;
-        self.remove_outputs(Amendment::Remove {
-            outputs: ending.outputs.to_vec(),
-            at: ending.at,
-            fault: None,
-        })?;
+    fn commit_removal(
+        &mut self,
+        ends: &[OutputEnd],
+        ended: Graph,
+        drop: &[String],
+    ) -> Result<(), RequestError> {
+        let tables = inheriting::with_removal(self.observed(), &ended, drop)?;
+        self.remove_outputs(Amendment::ending(&self.observed().running().graph, ends))?;
         edit!(self, amendments).succession = Some(ended.succession);
         self.store_tables(tables);
         self.log.draft.refresh();
@@ -330,13 +324,13 @@ impl Controller {
     fn kept_to_discard(&self, outputs: &[usize], at: Option<Position>) -> Option<Position> {
         let kept = KeptInput::all(self.view(), &self.observed().running().graph);
         let from = kept.filter(|kept| outputs.contains(&kept.output)).map(|kept| kept.from).min();
-        at.or(from).filter(|&at| Some(at) <= from)
+        at.or(from).filter(|&at| Some(at) <= from).map(|at| at.max(self.view().marks.floor))
     }
 
     fn discard_kept_input(&mut self, ending: &Ending) -> Result<(), RequestError> {
-        let (ended, at) =
-            (main_program::with_removal(self.view(), &self.observed().running().graph, ending)?, ending.at);
-        self.commit_removal(ending, ended)?;
+        let (graph, at) = (&self.observed().running().graph, ending.at);
+        let ends = Vec::from_iter(ending.outputs.iter().map(|&output| graph.plain_end(output, at)));
+        self.commit_removal(&ends, main_program::with_removal(self.view(), graph, ending)?, ending.drop)?;
         self.decide(None, format!("the operator discarded the input that was kept from position {}", at.0));
         Ok(())
     }
@@ -348,7 +342,7 @@ impl Controller {
         else {
             return;
         };
-        if self.remove_outputs(eviction.clone()).is_ok() {
+        if self.remove_outputs(vec![eviction.clone()]).is_ok() {
             let graph = &self.observed().running().graph;
             let guests = outputs.iter().filter_map(|&output| graph.outputs[output].name.split('.').next());
             let guests = Vec::from_iter(BTreeSet::from_iter(guests)).join("`, `");
@@ -359,12 +353,12 @@ impl Controller {
         }
     }
 
-    fn remove_outputs(&mut self, amendment: Amendment) -> Result<(), RequestError> {
-        check_amendments(&self.view().amendments, &amendment, 0)?;
+    fn remove_outputs(&mut self, amendments: Vec<Amendment>) -> Result<(), RequestError> {
+        check_amendments(&self.view().amendments, &amendments, 0)?;
         if self.view().amendments.proposed.is_some() {
             self.drop_switch("the program was amended meanwhile");
         }
-        self.amend(amendment);
+        amendments.into_iter().for_each(|amendment| self.amend(amendment));
         Ok(())
     }
 
@@ -389,7 +383,10 @@ impl Controller {
             if graph[stage].life.removal.is_some_and(|it| it.at <= at || it.count <= fault.firing) {
                 return;
             }
-            if self.remove_outputs(Amendment::Remove { outputs, at, fault: Some(fault.clone()) }).is_ok() {
+            if self
+                .remove_outputs(vec![Amendment::Remove { outputs, at, fault: Some(fault.clone()) }])
+                .is_ok()
+            {
                 return self.decide(None, format!("a guest's outputs end at position {}, as {fault}", at.0));
             }
         }
@@ -414,6 +411,7 @@ impl Controller {
         let graph = self.observed().running().graph.clone();
         edit!(self, tables).retain(|entry| graph.tables.place(entry.table).is_some());
         edit!(self, inheritance).prune(&graph);
+        edit!(self, intents).prune(&graph);
         edit!(self, subscriptions).retain(|it| graph.outputs.get(it.output).is_some());
         if last_forgotten > self.view().marks.last_forgotten {
             edit!(self, marks).last_forgotten = last_forgotten;
@@ -421,7 +419,9 @@ impl Controller {
     }
 
     pub(in crate::controller) fn finish_retirement(&mut self, amending: Result<Box<Amending>, Refusal>) {
-        let has_room = |it: &Amending| check_amendments(&self.view().amendments, &it.amendment, 0).is_ok();
+        let has_room = |it: &Amending| {
+            check_amendments(&self.view().amendments, std::slice::from_ref(&it.amendment), 0).is_ok()
+        };
         match amending {
             Ok(amending) if self.switcher.can_retire(self.observed()) && has_room(&amending) => {
                 self.propose_amendment(*amending, None)

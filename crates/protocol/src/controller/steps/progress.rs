@@ -9,8 +9,8 @@ use crate::controller::ingest::sources::{credible, vouched};
 use crate::controller::log::edit;
 use crate::controller::progress::eviction::is_evicting;
 use crate::controller::progress::history::{explain_lack_of_room, saved_tables};
-use crate::controller::progress::inheriting::{Tables, with_update};
 use crate::controller::progress::subscriptions::{Start, find_start};
+use crate::controller::progress::table_draft::{Tables, with_update};
 use crate::controller::progress::tables::{
     check_is_live, is_ready_to_set, passed_tables, tables_with, too_late, unused_tables,
 };
@@ -249,7 +249,7 @@ impl Controller {
         Ok(Reply::TableSet { from })
     }
 
-    pub(super) fn store_tables(&mut self, Tables { versions, inheritance, forgotten, .. }: Tables) {
+    pub(super) fn store_tables(&mut self, Tables { versions, inheritance, intents, forgotten, .. }: Tables) {
         let identity = |it: &TableEntry| (it.update, it.from);
         if !versions.iter().map(identity).eq(self.view().tables.iter().map(identity)) {
             *edit!(self, tables) = versions;
@@ -257,6 +257,11 @@ impl Controller {
         }
         if inheritance != *self.view().inheritance {
             *edit!(self, inheritance) = inheritance;
+        }
+        if intents != *self.view().intents {
+            *edit!(self, intents) = intents;
+            // Nobody is sent that section, and the version must show in one that is sent.
+            edit!(self, marks);
         }
         if forgotten > self.view().marks.last_forgotten {
             edit!(self, marks).last_forgotten = forgotten;

@@ -14,7 +14,7 @@ use crate::controller::membership::leaving::{
     may_wait_for_repair, nodes_to_drain, selected_nodes, wait_of_drain,
 };
 use crate::controller::observed::observed;
-use crate::controller::plans::orders::{committed_switch, nodes_for};
+use crate::controller::plans::orders::nodes_for;
 use crate::controller::progress::history::is_history_saved;
 use crate::controller::requests::{NotDone, Outcome, Pending, check_run, wait_for};
 use crate::controller::submission::Accepted;
@@ -47,8 +47,8 @@ impl Controller {
 
     /// Undoes what a request has begun, so that it never acts after its refusal.
     fn give_up(&mut self, pending: &Pending, why: RequestError) -> Result<Reply, RequestError> {
-        if let Some(entry) = pending.epoch.and_then(|epoch| committed_switch(self.observed(), epoch)) {
-            return Ok(Reply::Switched { epoch: entry.epoch, cut: entry.cut });
+        if let Some(switch) = pending.epoch.and_then(|attempt| self.view().switches.ordered(attempt)) {
+            return Ok(Reply::Switched { epoch: switch.epoch, cut: switch.cut });
         }
         if self.switcher.is_ordered_by(pending) {
             self.drop_switch(&why);
@@ -295,6 +295,7 @@ impl Controller {
         *edit!(self, fingerprint) = None;
         *edit!(self, amendments) = Default::default();
         *edit!(self, plans) = Default::default();
+        *edit!(self, switches) = Default::default();
         *edit!(self, placements) = Default::default();
         *edit!(self, marks) = Default::default();
         *edit!(self, is_stopping) = false;
@@ -305,6 +306,7 @@ impl Controller {
         *edit!(self, ends) = Default::default();
         edit!(self, tables).clear();
         *edit!(self, inheritance) = Default::default();
+        *edit!(self, intents) = Default::default();
         edit!(self, subscriptions).clear();
         *edit!(self, history) = Default::default();
         self.reset_roster();

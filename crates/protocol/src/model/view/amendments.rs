@@ -1,9 +1,11 @@
 //! What has been added to the running program and removed from it. Every process applies these to its graph in order.
 
-use retune_graph::{Fault, Numbers, Position, Succession, Takeover};
+use std::collections::BTreeMap;
+
+use retune_graph::{Fault, Graph, Numbers, OutputEnd, Position, Succession, Takeover};
 use serde::{Deserialize, Serialize};
 
-use super::{Compacted, Fence, PackedProgram};
+use super::{Compacted, Fence, PackedProgram, Section};
 use crate::ViewVersion;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -89,6 +91,9 @@ pub enum Amendment {
     PastTakeovers(Vec<Takeover>),
     /// Only the encoding of [`Amendments::succession`].
     Main(Succession),
+    /// It follows a removal whose position would leave these outputs more than so many tokens each, so that they would
+    /// overlap their heirs. It changes no stage.
+    Trim(Vec<(usize, u64)>),
 }
 
 /// Why an output has ended although nobody removed it.
@@ -183,7 +188,28 @@ impl Amendments {
     }
 }
 
+impl Section<Amendments> {
+    /// A version of the view that has every end of an output that is proposed or committed, and is seldom newer.
+    pub(crate) fn last_ending(&self) -> ViewVersion {
+        let may_end =
+            |it: &&AmendmentEntry| !matches!(it.amendment, Amendment::Add(_) | Amendment::Retire { .. });
+        let fenced = (!self.fence.is_empty()).then_some(self.changed);
+        self.log.iter().filter(may_end).map(|it| it.version).chain(fenced).max().unwrap_or_default()
+    }
+}
+
 impl Amendment {
+    /// Those that give outputs these ends.
+    pub fn ending(graph: &Graph, ends: &[OutputEnd]) -> Vec<Amendment> {
+        let mut by_position = BTreeMap::<_, Vec<_>>::new();
+        ends.iter().for_each(|end| by_position.entry(end.at).or_default().push(end.output));
+        let removals =
+            by_position.into_iter().map(|(at, outputs)| Amendment::Remove { outputs, at, fault: None });
+        let trimmed = ends.iter().filter(|end| graph.needs_trim(end));
+        let lengths = Vec::from_iter(trimmed.map(|end| (end.output, end.tokens)));
+        removals.chain((!lengths.is_empty()).then_some(Amendment::Trim(lengths))).collect()
+    }
+
     /// The position beyond which it changes the carry.
     pub fn position(&self) -> Option<Position> {
         match self {
@@ -195,6 +221,7 @@ impl Amendment {
             | Amendment::Compacted(_)
             | Amendment::PastTakeovers(_)
             | Amendment::Main(_)
+            | Amendment::Trim(_)
             | Amendment::Fence(_) => None,
         }
     }

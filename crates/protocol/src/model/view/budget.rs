@@ -100,12 +100,14 @@ impl View {
             feed_ledger,
             read_ledger,
             history,
+            intents,
+            switches,
         } = self;
         let (history_subscriptions, saved_versions) = history.budgeted_parts();
         at_most("the size of the roster", encoded_bytes(&**roster), MAX_ROSTER_BYTES)?;
         run.iter().try_for_each(check_packed_run)?;
         at_most("the size of the amendments", encoded_bytes(&**amendments), MAX_AMENDMENTS_BYTES)?;
-        at_most("the size of the plans", encoded_bytes(&**plans), MAX_PLANS_BYTES)?;
+        at_most("the size of the plans", encoded_bytes(&(&**plans, &**switches)), MAX_PLANS_BYTES)?;
         placements.check_budget()?;
         at_most(
             "the size of the sources",
@@ -115,7 +117,7 @@ impl View {
         at_most("the size of the sources' hosts", encoded_bytes(&**source_hosts), MAX_SOURCE_HOSTS_BYTES)?;
         at_most(
             "the size of the table versions",
-            encoded_bytes(&(&**tables, &**inheritance, saved_versions)),
+            encoded_bytes(&(&**tables, &**inheritance, &**intents, saved_versions)),
             MAX_TABLES_BYTES,
         )?;
         at_most("the size of the subscriptions", encoded_bytes(&**subscriptions), MAX_SUBSCRIPTIONS_BYTES)?;

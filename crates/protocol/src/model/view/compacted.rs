@@ -87,13 +87,19 @@ impl Amendments {
 /// The removals of the outputs that are not forgotten, and the last retirement after each.
 fn endings(log: &[AmendmentEntry], forgotten: &[Joined]) -> Vec<AmendmentEntry> {
     let mut endings: Vec<AmendmentEntry> = Vec::new();
+    let is_kept =
+        |output: &usize| !forgotten.iter().any(|it| (it.first.output..it.end.output).contains(output));
     for mut entry in log.iter().cloned() {
         match &mut entry.amendment {
             Amendment::Remove { outputs, .. } | Amendment::Evict { outputs, .. } => {
-                outputs.retain(|it| {
-                    !forgotten.iter().any(|guest| (guest.first.output..guest.end.output).contains(it))
-                });
+                outputs.retain(is_kept);
                 if outputs.is_empty() {
+                    continue;
+                }
+            }
+            Amendment::Trim(lengths) => {
+                lengths.retain(|(output, _)| is_kept(output));
+                if lengths.is_empty() {
                     continue;
                 }
             }

@@ -31,16 +31,62 @@ pub struct Link {
     pub until: Option<Position>,
 }
 
+/// What the operator has meant by the first contents of the guests' tables. Earlier releases stored none of this.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Intents {
+    by_table: BTreeMap<usize, Intent>,
+    /// For each table that came with the very contents that were set live for an earlier program, from where it
+    /// has inherited them.
+    live_from: BTreeMap<usize, Position>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Intent {
+    /// The table carries on from whichever program turns out to come before its own.
+    Follows,
+    /// It carries on from a table that the operator has named.
+    Carried,
+    /// It keeps the contents that the operator gave it.
+    Given,
+    /// It keeps those of its program.
+    Own,
+}
+
+impl Intents {
+    pub(crate) fn get(&self, table: usize) -> Option<Intent> {
+        self.by_table.get(&table).copied()
+    }
+
+    pub(crate) fn set(&mut self, table: usize, intent: Intent) {
+        self.by_table.insert(table, intent);
+    }
+
+    /// Whether a version counts as set live, even if it has the contents that its table came with.
+    pub(crate) fn is_live(&self, entry: &TableEntry) -> bool {
+        self.live_from.get(&entry.table).is_some_and(|&from| Some(from) <= entry.from)
+    }
+
+    pub(crate) fn note_live(&mut self, table: usize, from: Position) {
+        self.live_from.entry(table).and_modify(|it| *it = from.min(*it)).or_insert(from);
+    }
+
+    /// Drops the records of tables that the run has forgotten.
+    pub(crate) fn prune(&mut self, graph: &Graph) {
+        self.by_table.retain(|&table, _| graph.tables.get(table).is_some());
+        self.live_from.retain(|&table, _| graph.tables.get(table).is_some());
+    }
+}
+
 impl Inheritance {
-    /// The most that one more table adds to the encoding.
+    /// The most that one more table adds to the encoding, and to that of the [`Intents`].
     pub(crate) const TABLE_BYTES: usize = 40;
 
     pub fn link(&self, heir: usize) -> Option<Link> {
         self.links.get(&heir).copied()
     }
 
-    pub(crate) fn add_link(&mut self, heir: usize, from_table: usize) {
-        self.links.insert(heir, Link { from_table, until: None });
+    pub(crate) fn set_link(&mut self, heir: usize, from_table: usize, until: Option<Position>) {
+        self.links.insert(heir, Link { from_table, until });
     }
 
     pub(crate) fn end_link(&mut self, heir: usize, at: Position) {
@@ -58,14 +104,10 @@ impl Inheritance {
         family.split_off(1)
     }
 
-    pub(crate) fn direct_heirs(&self, table: usize, at: Position) -> impl Iterator<Item = usize> {
+    fn direct_heirs(&self, table: usize, at: Position) -> impl Iterator<Item = usize> {
         let inherits =
             move |link: &Link| link.from_table == table && link.until.is_none_or(|until| at < until);
         self.links.iter().filter(move |(_, link)| inherits(link)).map(|(&heir, _)| heir)
-    }
-
-    pub(crate) fn move_link(&mut self, heir: usize, from_table: usize) {
-        self.links.entry(heir).and_modify(|link| link.from_table = from_table);
     }
 
     /// Call before a table gets a version other than its first.
@@ -73,6 +115,11 @@ impl Inheritance {
         if let Some(original) = self.original(tables, table) {
             self.originals.insert(table, original);
         }
+    }
+
+    /// Whether a table has had any version but its first, if only in the place of that.
+    pub(crate) fn has_had_updates(&self, table: usize) -> bool {
+        self.originals.contains_key(&table)
     }
 
     /// Whether a table came with these contents.

@@ -27,6 +27,7 @@ mod roster;
 mod run;
 mod source_hosts;
 mod spread;
+mod switches;
 mod table_hash;
 mod term_history;
 mod turns;
@@ -64,6 +65,7 @@ pub use roster::*;
 pub use run::*;
 pub use source_hosts::*;
 pub use spread::*;
+pub use switches::*;
 pub use term_history::*;
 pub use turns::*;
 
@@ -181,9 +183,13 @@ sections! {
     control_ledger: RequestLog,
     feed_ledger: RequestLog,
     read_ledger: RequestLog,
-    // Only the next leader needs it, and reads it from the store.
+    // Only the next leader needs these, and reads them from the store.
     #[serde(skip)]
     history: HistorySubscriptions,
+    #[serde(skip)]
+    intents: Intents,
+    #[serde(skip)]
+    switches: Switches,
 }
 
 impl View {

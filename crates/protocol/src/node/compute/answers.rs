@@ -4,7 +4,7 @@ use bytes::Bytes;
 use retune_buffer::{Buffer, PAGE};
 use retune_graph::{Name, Part, assemble};
 
-use crate::model::resolved_view::ResolvedView;
+use crate::agent::Agent;
 use crate::{ValueRequest, Via};
 
 /// A [`Buffer`] takes whole pages, which would be a large part of a shorter one.
@@ -32,13 +32,10 @@ pub(super) fn detached(stretch: Bytes, whole_len: usize, is_client: bool) -> Byt
 }
 
 /// Whether a request reaches beyond where an output ends, or is proposed to. A reader that knows the end asks otherwise.
-pub(super) fn passes_end(resolved: &ResolvedView, ValueRequest { name, via, .. }: &ValueRequest) -> bool {
-    let (Some(run), Via::Job(_)) = (&resolved.run, via) else { return false };
-    let fence = &resolved.view.amendments.fence;
+pub(super) fn passes_end(agent: &Agent, ValueRequest { name, via, .. }: &ValueRequest) -> bool {
+    let (Some(run), Via::Job(_)) = (&agent.resolved.run, via) else { return false };
     let output = run.graph.outputs.iter().enumerate().find(|(_, output)| output.stream == name.stream);
-    output.is_some_and(|(number, output)| {
-        name.tokens.end > output.life.max_count().min(fence.max_count(number))
-    })
+    output.is_some_and(|(number, output)| name.tokens.end > output.life.max_count().min(agent.fence(number)))
 }
 
 #[cfg(test)]

@@ -41,7 +41,8 @@ impl Offers {
     pub fn offer(&mut self, cx: &mut Context, asker: Asker, body: Bytes, crc: u32, epoch: Option<Epoch>) {
         // Rounded down, since an answer in one part need not be copied together.
         let parts = (body.len() / self.part_bytes).clamp(1, MAX_ANSWER_PARTS);
-        let offer = AnswerOffer { id: asker.1, len: body.len(), parts, crc, epoch };
+        let offer =
+            AnswerOffer { id: asker.1, len: body.len(), parts, crc, epoch, ending: cx.agent.last_ending() };
         self.unsent.insert(asker, (0..parts).map(|part| (part, body.slice(offer.part(part)))).collect());
         cx.agent.send(asker.0, Message::AnswerOffer(offer));
     }

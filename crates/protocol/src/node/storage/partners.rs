@@ -17,6 +17,7 @@ impl Storage {
     /// Whether to take the word of whoever signed `receipt`.
     fn believes(&mut self, cx: &mut Context, from: Link, receipt: Receipt) -> bool {
         cx.agent.need_view(from, receipt.needs_view);
+        cx.agent.hear_of_ending(from, receipt.ending);
         let roster = &cx.agent.view().roster;
         cx.receipt().is_some()
             && receipt.needs_view <= cx.agent.view().version()

@@ -199,8 +199,12 @@ fn a_receipt_that_comes_with_a_block_counts_only_if_it_is_genuine_and_once_the_b
         let run = node.cx.agent.resolved.run.as_ref().unwrap();
         node.storage.disk_reserve = DiskReserve::new(&node.cx.profile, node.cx.agent.view(), run);
 
-        let receipt =
-            Receipt { holder: Holder { node: NodeId(signer), since }, roster: since, needs_view: since };
+        let receipt = Receipt {
+            holder: Holder { node: NodeId(signer), since },
+            roster: since,
+            needs_view: since,
+            ending: since,
+        };
         let partner = Some(ReceiptKey(key).sign(label, receipt));
         let write = Message::Write { label, secret: SECRET, votes: Vec::new(), partner, head: None };
         node.receive(Time::ZERO, MEMBER, write, "samples!".into());

@@ -174,12 +174,14 @@ impl Storage {
     ) {
         self.grant_queue.close(from, label);
         self.deferred.close(from, label);
-        let (holders, roster) = (receipts.map(|it| it.receipt.holder), &cx.agent.view().roster);
+        let holders = receipts.map(|it| it.receipt.holder);
         if holders[0].node == holders[1].node
             || !receipts.iter().all(|&it| self.receipt_key.has_signed(label, it))
         {
             return;
         }
+        cx.agent.hear_of_ending(from, receipts[0].receipt.ending.max(receipts[1].receipt.ending));
+        let roster = &cx.agent.view().roster;
         let newest = receipts[0].receipt.needs_view.max(receipts[1].receipt.needs_view);
         if newest <= cx.agent.view().version()
             && cx.agent.view().may_pair(holders[0].node, holders[1].node)
