@@ -66,7 +66,6 @@ def test_a_busy_cluster_does_not_take_a_plan_that_fills_its_links(bed):
     assert not busy(bed, 3e5, 0.7).through(lambda: bed.cluster.switch("fetched"), watch=12)
 
 
-@pytest.mark.open_bug("E29", shows=r"stall [\d.]+ s; made", timing=True)
 @pytest.mark.timed
 def test_nor_does_an_idle_one(bed):
     assert not busy(bed, 3e5, 0.1).through(lambda: bed.cluster.switch("fetched"), watch=12)
