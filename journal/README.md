@@ -176,6 +176,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [Checking the promises from outside](promise-check.md): a second check, written from the documents alone.
 - [Attacking each right](rights-check.md): half an hour under each, eight bugs fixed, and two left.
 - [Tests that must not fail by chance](tests-and-chance.md): what that cost in strictness, and what was won back.
+- [Lucky frames](lucky-frames.md): the two faults behind timed tests that failed by chance.
 - [One path at every size](one-path-at-every-size.md): six forks at 64 nodes were taken out, and put back.
 - [A test command of twenty minutes](quick-ci.md): jobs side by side, and a witness that can count.
 - [Past runs](past-runs.md): every measured run of the main job, of switches and of many machines, the worse ones included.

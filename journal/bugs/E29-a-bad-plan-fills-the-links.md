@@ -11,7 +11,7 @@ Open. Nothing is lost, and no answer is wrong. It came with [the guard](../guard
   With state moved onto a slow link, the first plan was undone, but the output from that state stopped for 2.2 to 6.0 s meanwhile. The next two plans were kept. With a stuttering node all three were kept, with gaps within 0.4 s.
   One run stopped for 12.5 s after the undo, with a request that named no node. That looks like the carry between units, which has been mended since. The scene has not been run again.
 - On four idle nodes with links of 0.3 MB/s, a switch to `fetched` is as a rule undone after 5 s. In 4 of 48 runs it passed its probation after 2.0 s, and output then stalled for 1.9 s, or 3.1 s in a longer run.
-  With the changes of d2fc5b8f to the guard taken out, that happened in 2 of 48. It has not been traced.
+  With the changes of d2fc5b8f to the guard taken out, that happened in 2 of 48. That case is mended: see [lucky frames](../lucky-frames.md).
 
 ## Cause
 
@@ -24,4 +24,4 @@ The next two plans are still kept, in one run each with a slow link and a stutte
 ## Tests
 
 `a_plan_that_the_links_cannot_carry_is_undone_with_no_stall` in [probation.rs](../../crates/sim/tests/main/probation.rs) holds both plans to 500 ms, and is marked for the 300 ms that rehearsals kept. On real processes: `python checks/outside --seed 1300411 --scene bad_plan`.
-`test_nor_does_an_idle_one` in [test_slow_links.py](../../tests/switches/test_slow_links.py) is marked for a plan that is kept and stalls. A stall while the plan is undone still fails it.
+`test_nor_does_an_idle_one` in [test_slow_links.py](../../tests/switches/test_slow_links.py) shows the case that is mended, and has no mark.
