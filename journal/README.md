@@ -26,6 +26,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [Taking a slice over behind a backlog](takeover-behind-a-backlog.md): a scan that leaves out what is acknowledged, and asking the nodes before a supplier is fenced.
 - [Reprocessing](reprocessing.md): many recordings in one command, sorted by their headers, with files that are whole or absent.
 - [Which files continue which](files-that-continue.md): a file is a stretch of a stream with an identity, and `--resume` goes by a digest.
+- [A night that tells the truth](a-true-night.md): what anchors a calibration, how clipping and transmitters are told, and where Stokes parameters are converted.
 - [The schedule](the-schedule.md): scans as labelled versions of tables, so that a dead scheduler mislabels nothing; calibration scans, and UVH5.
 - [The signal's health](signal-levels.md): each feed's power and clipping, from a fixed amount of samples a second.
 - [A real sky](real-sky.md): other samples, two polarisations and tracking as options of the one fused kernel, and one source of times and frequencies.

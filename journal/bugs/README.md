@@ -567,6 +567,23 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [G12](G12-orders-on-starved-cores.md) | On cores that other work starves, `add` and `drain` took over 25 s | 4f966d7b, 71c5ad57 | [it_steps_back_only_for_workers_that_get_their_cores](../../crates/node/src/preparer.rs) | On a starved node, a build takes up to half of the workers' time |
 | [G14](G14-gaps-in-timed-tests.md) | Five timed tests had long gaps in one run, three of them with no switch | 61599276 | [test_only_lateness_that_the_machine_accounts_for_has_no_verdict](../../tests/test_witness.py) | A stall while the machine falls short goes unjudged |
 | [G15](G15-orders-beside-a-starved-stream.md) | On starved cores, while input flows, a `drain` or a switch could take over 25 s | 24d8d0ba | [test_privileged_a_drain_returns_on_a_starved_core](../../tests/memory/test_starved_loop.py) | That of C43 |
+| [A490](A490-flux-scale-steps.md) | Each calibration that left an antenna out changed the flux scale | with its test | [test_calibration_scans.py](../../tests/night/test_calibration_scans.py) | A channel with no such feed keeps its gains |
+| [A491](A491-repair-flips-u.md) | The repair of the first antenna flipped Stokes U | with its test | [test_calibration_scans.py](../../tests/night/test_calibration_scans.py) | The reference can differ from one calibration to the next |
+| [A496](A496-outages-in-turn.md) | Outages in turn made a calibration set half of the gains to 0 | with its test | [test_calibration_scans.py](../../tests/night/test_calibration_scans.py) | After an outage, significances are up to twice too low |
+| [A498](A498-gains-of-another-night.md) | An earlier night's gains scrambled tonight's visibilities | with its test | [test_accepted_scans.py](../../tests/night/test_accepted_scans.py) | A field in `progress.json` |
+| [A412](A412-calibrated-on-a-transmitter.md) | A channel was calibrated on a steady transmitter | with its test | [test_calibration.py](../../tests/python/test_calibration.py) | A calibrator's own line keeps its old gains if the receivers' phases are not smooth |
+| [A494](A494-stokes-signs.md) | Stokes parameters in beams' files had wrong signs or a wrong order | with its test | [test_stokes_signs.py](../../tests/formats/test_stokes_signs.py) | A field in the provenance. Planes that a later stage may have changed are refused |
+| [A495](A495-clipped-lines.md) | A bright line kept a quarter of its flux, with no flag | with its test | [test_verdicts.py](../../tests/night/test_verdicts.py) | [Processor time](../a-true-night.md#figures) for one more output |
+| [A497](A497-unused-beams.md) | Interference gave bursts if a scan left beams unused | with its test | [test_night_files.py](../../tests/night/test_night_files.py) | A search works on the copies too |
+| [A492](A492-empty-scan-called-complete.md) | A scan that lost its samples was called complete | with its test | [test_verdicts.py](../../tests/night/test_verdicts.py) | More nights end with status 3. A UVH5 file waits for its scan's other files |
+| [A493](A493-withheld-with-full-weight.md) | Withheld visibilities were zeros with full weight | with its test | [test_verdicts.py](../../tests/night/test_verdicts.py) | None |
+| [A499](A499-times-change.md) | A schedule's times changed in silence | with its test | [test_night_files.py](../../tests/night/test_night_files.py) | None |
+| [A500](A500-beyond-the-orientation-table.md) | `Tracker` went on beyond the table of the Earth's orientation | with its test | [test_night_files.py](../../tests/night/test_night_files.py) | A refusal |
+| [B503](B503-edits-fill-the-tables.md) | After many edits, accepted scans were not observed | with its test | [test_accepted_scans.py](../../tests/night/test_accepted_scans.py) | Protocol |
+| [B504](B504-ready-too-soon.md) | The scheduler said too soon that it was ready, so scans lost their starts | with its test | [test_accepted_scans.py](../../tests/night/test_accepted_scans.py) | A new scan must lie 2 s further ahead |
+| [C501](C501-full-archive-disk.md) | A full archive disk killed the scheduler, which then could not start | with its test | [test_accepted_scans.py](../../tests/night/test_accepted_scans.py) | None |
+| [C502](C502-replace-in-a-calibration.md) | A `replace` during a calibration hung the night | with its test | [test_accepted_scans.py](../../tests/night/test_accepted_scans.py) | None |
+| [F505](F505-moved-calibrator.md) | A calibrator whose files were moved was called not calibrated | with its test | [test_accepted_scans.py](../../tests/night/test_accepted_scans.py) | A field in `progress.json` |
 | [G16](G16-short-units-taken-for-a-hang.md) | A test took output in short units for a hang | 5cfa1071 | [test_control_frames_are_counted_under_a_plan_with_shorter_units](../../tests/switches/test_many_states.py) | None |
 | [C360](C360-killed-while-a-journal-begins.md) | A node that was killed while it began a new journal could not prove its disk | 8c08ef1c | [witness.rs](../../crates/store/src/tests/witness.rs) | None |
 | [C151](C151-long-firings-on-full-disks.md) | A simulated reader kept rare outputs unconfirmed for ever, which looked like a stop on full disks | with its test | [long.rs](../../crates/sim/tests/main/long.rs) | None |

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import warnings
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -12,7 +13,7 @@ from numpy.typing import ArrayLike
 from retune import _native
 from retune.cluster import Cluster
 from retune.errors import ClusterError
-from retune.gains import fit_gains, for_each_channel, in_use
+from retune.gains import fit_band, for_each_channel, in_use
 from retune.program import Program
 from retune.streams import Consumer
 from retune.tokens import Array, Token, as_stream, conform, find, tokens_by_name
@@ -79,12 +80,17 @@ def calibrate(
             delays.check_in_force(client, start + integrate * delays.step)
     finally:
         cluster.remove(name, discard_unread=True)
-    gains, significance = fit_gains(visibilities, response, integrate=integrate, leave_out=leave_out)
+    (gains, significance), taken = fit_band(visibilities, response, integrate, leave_out)
     if (lost := np.count_nonzero(~gains.any(axis=0))) * 2 > gains.shape[1]:
         raise ValueError(
             f"the source was not detected in {lost} of {gains.shape[1]} channels, which would have no signal, so the "
             "gains are unchanged; raise `integrate`, or choose a brighter source"
         )
+    if taken.any():
+        old = _in_force(client, table, gains_token, "calibrate again")[2]
+        gains[:, taken] = old[:, taken] * in_use(leave_out, len(gains))[:, None]
+        channels = np.flatnonzero(taken).tolist()
+        warnings.warn(f"channels {channels} seem to hold a transmitter, and keep their gains", stacklevel=2)
     result = Calibration((gains, cluster.set_table(table, gains)))
     result.significance = significance
     return result
@@ -118,6 +124,15 @@ def _newest(outputs: Consumer, every: int) -> Array:
     return np.asarray(visibilities[-1])
 
 
+def _in_force(client: _native.Client, table: str, token: Token, advice: str) -> tuple[int, str, Array]:
+    """The position, hash and contents of a table's version at the horizon, where new gains can first act."""
+    horizon, versions = client.versions(table)
+    start, hash = max((it for it in versions if it[0] <= horizon), default=versions[0])
+    if (contents := client.contents(hash)) is None:
+        raise ClusterError(f"the nodes no longer hold `{table}`, so the gains are unchanged; {advice}")
+    return start, hash, as_stream(contents, token)[0]
+
+
 @dataclass(frozen=True)
 class _Delays:
     """One version of the running program's table of delays."""
@@ -132,17 +147,11 @@ class _Delays:
 
     @staticmethod
     def before(client: _native.Client, gains: str, tokens: dict[str, Token]) -> _Delays | None:
-        """The version at the horizon, where new gains can first act. `None` if their spectra have no delays."""
+        """The version at the horizon. `None` if their spectra have no delays."""
         if (tracking := client.tracking(gains)) is None:
             return None
         table, max_delay, step = tracking
-        horizon, versions = client.versions(table)
-        start, hash = max((it for it in versions if it[0] <= horizon), default=versions[0])
-        if (contents := client.contents(hash)) is None:
-            raise ClusterError(
-                f"the nodes no longer hold `{table}`, so the gains are unchanged; give `delays`"
-            )
-        return _Delays(table, start, hash, as_stream(contents, tokens[table])[0], max_delay, step)
+        return _Delays(table, *_in_force(client, table, tokens[table], "give `delays`"), max_delay, step)
 
     def check_in_force(self, client: _native.Client, end: float) -> None:
         """Raises unless the program has used these delays from their start up to position `end`."""

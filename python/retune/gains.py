@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from retune.tokens import Array
+from retune.transmitters import taken_by_transmitters
 
 _FALSE_SHARE = 0.01
 """On average, at most this part of the antennas that pass the test are blind."""
@@ -56,6 +57,8 @@ class _Channel(NamedTuple):
     voltages: Array
     """Of the source, as a part of the antenna's own level. They are 0 where it is not detected."""
     significance: Array
+    shared: Array
+    """The power that the others predict, of whatever source, over the antenna's own noise."""
     is_strong: Array
     is_doubtful: Array
     """It is not strong, but would be if what the others cannot predict were a second source."""
@@ -84,8 +87,8 @@ def fit_gains(
     """The table for `correct` that makes all antennas alike, as complex64, and the significance of each gain.
 
     One source must outshine all others. In each channel the median gain has modulus 1, and the first working
-    antenna keeps its phase. An antenna or a channel that hardly sees the source gets 0. It raises `ValueError` if
-    the visibilities cannot show whether an antenna works.
+    antenna keeps its phase. An antenna or a channel that hardly sees the source gets 0, and so does a channel that
+    a transmitter has taken. It raises `ValueError` if the visibilities cannot show whether an antenna works.
 
     Args:
         visibilities: One output of `correlate`, as integers [channels, baselines, 2], taken with gains of 1.
@@ -96,6 +99,13 @@ def fit_gains(
             gain away.
         leave_out: The numbers of antennas that get 0, and have no part in the solution.
     """
+    return fit_band(visibilities, response, integrate, leave_out)[0]
+
+
+def fit_band(
+    visibilities: ArrayLike, response: ArrayLike, integrate: int | None, leave_out: Sequence[int]
+) -> tuple[Solution, Array]:
+    """What `fit_gains` gives, and for each channel whether a transmitter has taken it."""
     sums = np.asarray(visibilities)
     antennas = int(np.sqrt(2 * sums.shape[1])) if sums.ndim == 3 else 0
     if antennas < 3 or sums.shape[1:] != (antennas * (antennas + 1) // 2, 2):
@@ -109,7 +119,7 @@ def fit_gains(
     levels = np.sqrt(powers, dtype=float).T
 
     found = _judge_band(sums, levels, integrate)
-    gains = np.zeros(expected.shape, np.complex64)
+    gains, shared = np.zeros(expected.shape, np.complex64), np.zeros(len(sums))
     for channel, works in enumerate(_working(found).T):
         if np.count_nonzero(works) < 2:
             continue
@@ -118,9 +128,12 @@ def fit_gains(
             voltages = _fit_source(_coherence(sums[channel], levels[:, channel] * works))
         gain = expected[works, channel] / (voltages * levels[works, channel])
         gains[works, channel] = gain / np.median(np.abs(gain)) * np.exp(-1j * np.angle(gain[0]))
+        shared[channel] = np.median(found.shared[works, channel])
     if not gains.any():
         raise ValueError("no two antennas have any signal in common")
-    return Solution(gains, found.significance)
+    taken = taken_by_transmitters(gains, shared)
+    gains[:, taken] = 0
+    return Solution(gains, found.significance), taken
 
 
 def for_each_channel(response: ArrayLike, shape: tuple[int, ...]) -> Array:
@@ -155,7 +168,7 @@ def _coherence(baselines: Array, levels: Array) -> Array:
 def _judge_band(sums: Array, levels: Array, integrate: int | None) -> _Channel:
     """The findings of all channels, each as [antennas, channels]."""
     found = _Channel(
-        np.zeros(levels.shape, complex), np.zeros(levels.shape), *np.zeros((3, *levels.shape), bool)
+        np.zeros(levels.shape, complex), *np.zeros((2, *levels.shape)), *np.zeros((3, *levels.shape), bool)
     )
     most_noise = _most_noise(levels.T**2)
     needs_integrate = integrate is None and (np.count_nonzero(levels, axis=0) < _MANY_ANTENNAS).all()
@@ -190,9 +203,9 @@ def _judge(coherence: Array, levels: Array, spectra: float) -> _Channel:
     regressions = _regress(coherence), _regress_on_best_antenna(coherence)
     source, own = max(regressions, key=lambda it: _count_beyond_doubt(it[0] / it[1], spectra))
     sees, voltages = _is_detected(source / own, spectra), np.zeros(len(own), complex)
-    significance = np.sqrt(spectra * source / own)
+    significance, shared = np.sqrt(spectra * source / own), (1 - own) / own
     if not sees.any():
-        return _Channel(voltages, significance, sees, sees, sees)
+        return _Channel(voltages, significance, shared, sees, sees, sees)
     voltages[sees] = _fit_source(coherence[np.ix_(sees, sees)])
     strength, amplitude = np.abs(voltages) / np.sqrt(own), np.abs(voltages) * levels
     is_strong = strength >= _WEAKEST * np.median(strength[sees])
@@ -202,7 +215,7 @@ def _judge(coherence: Array, levels: Array, spectra: float) -> _Channel:
     # With one source, the three fainter beams predict so much less often than `_FALSE_CHANNEL`.
     shows_second = spectra * (1 - source - own) / own > -1.5 * np.log(_FALSE_CHANNEL)
     is_ambiguous = is_doubtful & (shows_second | (np.count_nonzero(sees) == 3))
-    return _Channel(voltages, significance, is_strong, is_doubtful, is_ambiguous)
+    return _Channel(voltages, significance, shared, is_strong, is_doubtful, is_ambiguous)
 
 
 def _regress(coherence: Array) -> tuple[Array, Array]:

@@ -26,9 +26,20 @@ class Labels:
     def times(self, tokens: ArrayLike) -> NDArray[np.datetime64]:
         """When each of these tokens begins, in UTC. A leap second repeats the second before it."""
         nanoseconds = np.rint(np.asarray(tokens) * self.interval * 1e9).astype("timedelta64[ns]")
-        elapsed = self.start + nanoseconds + _LEAPS.searchsorted(self.start, "right") * _SECOND
-        begun = (_LEAPS + np.arange(len(_LEAPS)) * _SECOND).searchsorted(elapsed, "right")
-        return np.asarray(elapsed - begun * _SECOND)
+        return time_after(self.start, nanoseconds)
+
+
+def time_after(start: np.datetime64, spans: ArrayLike) -> NDArray[np.datetime64]:
+    """The UTC so long after `start`, counting leap seconds. Each repeats the second before it."""
+    elapsed = start + np.asarray(spans) + _LEAPS.searchsorted(start, "right") * _SECOND
+    begun = (_LEAPS + np.arange(len(_LEAPS)) * _SECOND).searchsorted(elapsed, "right")
+    return np.asarray(elapsed - begun * _SECOND)
+
+
+def span_between(start: np.datetime64, time: np.datetime64) -> np.timedelta64:
+    """The inverse of `time_after`."""
+    leaps = int(_LEAPS.searchsorted(time, "right")) - int(_LEAPS.searchsorted(start, "right"))
+    return time - start + leaps * _SECOND
 
 
 def time_text(time: object) -> str:

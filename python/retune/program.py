@@ -87,8 +87,13 @@ class Program:
             defines: Parameters, as with `-D`. A table takes an array or the path of a `.npy` file.
                 `sample_rate` and `frequency` may be astropy quantities.
         """
+        return cls._load(path, None, defines)
+
+    @classmethod
+    def _load(cls, path: str | os.PathLike[str], text: str | None, defines: dict[str, Any]) -> Program:
+        """`text` stands in for the file's own."""
         program = cls()
-        program._file, program._text = os.path.abspath(path), Path(path).read_text("utf-8-sig")
+        program._file, program._text = os.path.abspath(path), text or Path(path).read_text("utf-8-sig")
         for name, value in defines.items():
             if name in ("sample_rate", "frequency") and hasattr(value, "to_value"):
                 program._defines[name] = in_hertz(name, value)

@@ -1,7 +1,7 @@
 """Delays and beam weights that follow the sky, for `programs/tracking.toml`.
 
 This module needs astropy, and never uses the network: the Earth's orientation comes from the package
-astropy-iers-data, so keep that up to date.
+astropy-iers-data, so keep that up to date. A time that its table does not cover raises `ValueError`.
 """
 
 from __future__ import annotations
@@ -181,8 +181,19 @@ class Tracker:
         """Unit vectors to where the sky is seen, with north, east and up along the first axis."""
         with iers.conf.set_temp("auto_download", False), iers.conf.set_temp("auto_max_age", None):
             times = Time(self._start, scale="utc") + positions / self._sample_rate * units.s
+            _check_orientation_is_known(times)
             seen = SkyCoord(ra, dec, unit="deg").transform_to(AltAz(obstime=times, location=self._site))
         return np.asarray(seen.cartesian.xyz.value)
+
+
+def _check_orientation_is_known(times: Any) -> None:
+    """Beyond its table, astropy goes on with the last values."""
+    first, last = Time(iers.earth_orientation_table.get()["MJD"][[0, -1]].value, format="mjd", scale="tai")
+    if np.min(times.mjd) < first.mjd:
+        raise ValueError(f"the Earth's orientation is known only from {first.isot[:10]}")
+    if np.max(times.mjd) >= last.mjd:
+        advice = "run `pip install --upgrade astropy astropy-iers-data`"
+        raise ValueError(f"the Earth's orientation is known only until {last.isot[:10]}; {advice}")
 
 
 def _in_unit(values: Any, unit: Any) -> NDArray[np.float64]:

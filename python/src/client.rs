@@ -274,6 +274,10 @@ impl Client {
         wait(py, set).map(|from| from.0)
     }
 
+    fn withdraw_tables(&self, py: Python<'_>, name: &str, positions: Vec<u64>) -> PyResult<()> {
+        wait(py, self.0.withdraw_tables(name, positions.into_iter().map(Position).collect()))
+    }
+
     fn switch(
         &self,
         py: Python<'_>,

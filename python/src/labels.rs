@@ -16,7 +16,9 @@ pub fn labels(graph: &Graph, stated: Stated, output: &str, start: Option<&str>) 
     let start = start.map_err(|error| PyValueError::new_err(error.to_string()))?.or(stated.start);
     let observation = stated.observation(start.unwrap_or_default()).map_err(errors::program)?;
     let labels = retune_formats::Labels::new(graph, graph.outputs[index].stream, observation);
-    let first = start.map(|_| labels.time(0).as_nanosecond() as i64);
+    let first = start.map(|_| i64::try_from(labels.time(0).as_nanosecond())).transpose();
+    let first =
+        first.map_err(|_| PyValueError::new_err("NumPy holds only times in the years 1678 to 2261"))?;
     Ok((first, labels.interval(), labels.band().map(|band| band.frequencies())))
 }
 

@@ -42,7 +42,10 @@ mod _native {
     }
 
     #[pymodule_export]
-    use crate::{arrays::Owned, arrays::in_c_order, labels::frequencies, recording::pointing};
+    use crate::{
+        arrays::Owned, arrays::in_c_order, labels::frequencies, recording::pointing,
+        recording::recorded_losses,
+    };
 
     /// The samples, and the direction of the pulse. `band` is the sample rate and the middle frequency.
     #[pyfunction]

@@ -45,8 +45,8 @@ impl Loaded {
     }
 
     /// Refuses an output that files of this name could not hold.
-    fn check_recording(&self, output: &str, path: PathBuf) -> PyResult<()> {
-        crate::recording::check(&self.0, output, &path)
+    fn check_recording(&self, output: &str, path: PathBuf, feeds: &str) -> PyResult<()> {
+        crate::recording::check(&self.0, output, &path, feeds)
     }
 
     fn inputs(&self) -> Vec<(String, Token)> {

@@ -1,13 +1,13 @@
 //! Writing an output to files, as `retune read` does, but only as far as the caller says.
 
 use std::ops::ControlFlow;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use retune_client::{Client, ConsumerOptions, Error, Format, find_output};
+use retune_client::{Client, ConsumerOptions, Error, Format, RecordedLosses, find_output};
 use retune_formats::beam_files::{FileSet, Kind};
-use retune_formats::{Labels, Pointing, Source, Stated};
+use retune_formats::{Feeds, Labels, Pointing, Source, Stated};
 use retune_graph::Slice;
 use retune_stages::Loaded;
 
@@ -18,8 +18,11 @@ use crate::waiting::wait;
 #[pyclass]
 pub struct Recording(Option<ControlFlow<u64, retune_client::Recording>>);
 
-/// A name, and the right ascension and declination of each beam in degrees.
-pub type Observed = (String, Vec<(f64, f64)>);
+/// A name, the right ascension and declination of each beam in degrees, and the letters of the feeds.
+pub type Observed = (String, Vec<(f64, f64)>, String);
+
+/// The first of each, and the one after its last.
+type Stretches = Vec<(u64, u64)>;
 
 impl Recording {
     /// The format is that of the path's extension. Files that an earlier recording began are continued.
@@ -29,11 +32,11 @@ impl Recording {
         output: &str,
         path: &Path,
         options: ConsumerOptions,
-        (name, beams): Observed,
+        (name, beams, letters): Observed,
     ) -> PyResult<Recording> {
         let pointings =
             beams.into_iter().map(|(right_ascension, declination)| Pointing { right_ascension, declination });
-        let source = Source { name: Some(name), pointings: pointings.collect() };
+        let source = Source { name: Some(name), pointings: pointings.collect(), feeds: feeds(&letters)? };
         wait(py, async {
             let client = client.for_this_run().await?;
             let stated = client.statements()?.of_output(output)?;
@@ -56,6 +59,21 @@ fn invalid(error: impl ToString) -> PyErr {
     PyValueError::new_err(error.to_string())
 }
 
+fn feeds(letters: &str) -> PyResult<Feeds> {
+    Feeds::named(letters).ok_or_else(|| invalid(format!("there are no feeds `{letters}`")))
+}
+
+/// A recording's withheld tokens, and the first that comes from state which took in zeros. With them come the lost
+/// tokens of `input`, whose positions count as lost too where state began again.
+#[pyfunction]
+pub fn recorded_losses(path: PathBuf, input: &str) -> PyResult<(Stretches, Option<u64>, Stretches)> {
+    let found = RecordedLosses::beside(&path).map_err(errors::cluster)?.unwrap_or_default();
+    let of_input = found.losses.iter().flat_map(|loss| &loss.input).filter(|it| it.input == input);
+    let restarts = found.losses.iter().filter_map(|loss| loss.state_restarts_at).map(|at| (at, at + 1));
+    let lost = of_input.flat_map(|it| it.tokens.iter().copied()).chain(restarts).collect();
+    Ok((found.withheld, found.through_state_from, lost))
+}
+
 /// Checks a source's name, and gives its right ascension and declination in degrees.
 #[pyfunction]
 pub fn pointing(name: &str, ra: &str, dec: &str) -> PyResult<(f64, f64)> {
@@ -66,12 +84,19 @@ pub fn pointing(name: &str, ra: &str, dec: &str) -> PyResult<(f64, f64)> {
     ))
 }
 
-pub fn check(Loaded { program, graph, .. }: &Loaded, output: &str, path: &Path) -> PyResult<()> {
+pub fn check(
+    Loaded { program, graph, .. }: &Loaded,
+    output: &str,
+    path: &Path,
+    letters: &str,
+) -> PyResult<()> {
     let (index, shape) = find_output(graph, output).map_err(errors::cluster)?;
     let Some(kind) = Kind::of(path) else { return Ok(()) };
     let observation = Stated::of(program).and_then(|it| it.observation(Default::default()));
     let labels = Labels::new(graph, graph.outputs[index].stream, observation.map_err(errors::program)?);
+    let source = Source { feeds: feeds(letters)?, ..Source::default() };
     FileSet::new(kind, path, shape, &Slice::default(), labels)
+        .and_then(|files| files.of_source(source))
         .map(drop)
         .map_err(|error| invalid(error.problem))
 }

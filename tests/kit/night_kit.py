@@ -1,5 +1,6 @@
 """What the tests of `retune observe` share."""
 
+import json
 import re
 import subprocess
 import time
@@ -37,18 +38,25 @@ def write_array(folder, program=None, **more):
     (folder / "night.toml").write_text(f"frame = {GRID}\n" + (ROOT / "programs/night.toml").read_text())
 
 
+def without_outputs(folder, *names):
+    """Takes `real` or `levels` out of the program, with the stages that only they need."""
+    stages = {"levels": "strength|counted|offered|rounded|kept|both|totals", "real": "mean"}
+    path, keys = folder / "night.toml", "|".join([*names, *(stages[it] for it in names)])
+    path.write_text(re.sub(rf"(?m)^({keys}) = .*\n", "", path.read_text()))
+
+
 def write_scans(folder, *scans, **more):
     schedule = dict(start=START.isot, record=["beams.fil"], scans=list(scans))
     (folder / "scans.toml").write_text(tomli_w.dumps(schedule | more))
 
 
-def lags(ra, dec, seconds):
+def lags(ra, dec, seconds, places=PLACES, cables=CABLES):
     """How much later than the middle of the array each antenna samples a wave, as [times, antennas]."""
     with iers.conf.set_temp("auto_download", False), iers.conf.set_temp("auto_max_age", None):
         seen = SkyCoord(ra, dec, unit="deg").transform_to(
             ITRS(obstime=START + np.atleast_1d(seconds) * units.s)
         )
-    return CABLES - seen.cartesian.xyz.value.T @ (PLACES - PLACES.mean(axis=0)).T / 299_792_458
+    return cables - seen.cartesian.xyz.value.T @ (places - places.mean(axis=0)).T / 299_792_458
 
 
 def as_samples(voltages):
@@ -62,6 +70,14 @@ def sky(source, begins, ends, receivers=1, strength=1):
     late = lags(*SOURCES[source], (first + np.arange(STEP / 2, count, STEP)) / RATE).repeat(STEP, axis=0)
     wave = strength * noise[:, :1] * np.exp(-2j * np.pi * FREQUENCY * late)[..., None]
     return as_samples(wave * receivers + noise[:, 1:])
+
+
+def stokes_in(path):
+    """The mean I, Q, U and V of a filterbank or a DADA file."""
+    if path.suffix == ".dada":
+        return np.frombuffer(path.read_bytes()[4096:], "<f4").reshape(-1, 4).mean(axis=0)
+    spectra = np.frombuffer(path.read_bytes().partition(b"HEADER_END")[2], "<f4")
+    return spectra.reshape(-1, 4, CHANNELS).mean(axis=(0, 2))
 
 
 def image_peak(data, channel, arcseconds=150):
@@ -81,8 +97,8 @@ def image_peak(data, channel, arcseconds=150):
 class Observatory:
     """A scheduler on a cluster whose stream moves only when the test feeds it."""
 
-    def __init__(self, bed):
-        self.bed, self.folder, self.cluster = bed, bed.folder, bed.start(3)
+    def __init__(self, bed, nodes=3, cluster=None):
+        self.bed, self.folder, self.cluster = bed, bed.folder, cluster or bed.start(nodes)
         self.archive, self.fed, self.sources = bed.folder / "archive", [], None
         write_array(self.folder)
 
@@ -128,6 +144,18 @@ class Observatory:
         )
         assert self.log().count(words) >= times, self.log()
 
+    def verdict(self, name):
+        return next(it for it in self.log().splitlines() if it.startswith(f"{name}: "))
+
+    def await_calibration(self, name):
+        """Until its gains have been set, or it has set none."""
+
+        def is_over():
+            parts = json.loads((self.archive / ".schedule/progress.json").read_text())["parts"]
+            return any(it["scan"] == name and "(calibration)" not in it["jobs"] for it in parts)
+
+        wait_for(f"the calibration {name}", is_over)
+
     def versions(self, table):
         """The position and the origin of each."""
         return [
@@ -143,8 +171,8 @@ class Observatory:
 
         wait_for(f"the tables of {name}", lambda: are_set("delays") and are_set("weights"))
 
-    def feed(self, samples, flags=None):
-        """A frame at a time and at twice their rate, so that the horizon stays near."""
+    def feed(self, samples, flags=None, pace=2):
+        """A frame at a time and at `pace` times their rate, so that the horizon stays near."""
         self.sources = self.sources or [self.cluster.source(it) for it in ("antennas", "arrived")]
         flags = np.ones((len(samples) // CHANNELS, len(PLACES), 2), np.uint8) if flags is None else flags
         count = len(samples) // GRID
@@ -152,7 +180,7 @@ class Observatory:
             for source, block in zip(self.sources, blocks, strict=True):
                 source.send(block)
                 source.flush(timeout=PATIENCE)
-            time.sleep(GRID / RATE / 2)
+            time.sleep(GRID / RATE / pace)
         self.fed.append(samples)
 
     def rest(self):

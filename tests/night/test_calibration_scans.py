@@ -25,9 +25,10 @@ def calibrated(receivers, old=ONES, present=1, without=()):
     voltages = ((noise[:, :, :1] * receivers + noise[:, :, 1:]) * present).reshape(4, SPECTRA, -1, CHANNELS)
     rows, columns = np.tril_indices(2 * ANTENNAS)
     sums = np.einsum("tsac,tsbc->tcab", voltages, voltages.conj())[..., rows, columns]
-    is_there = (voltages != 0).all(axis=(0, 1, 3))
-    counts = np.broadcast_to((SPECTRA * (is_there[rows] & is_there[columns]))[:, None], (4, 1, len(rows), 2))
-    return solve(np.stack([sums.real, sums.imag], axis=-1).astype(np.int32), counts, old, ARRAY, without)
+    is_there = (voltages[..., 0] != 0).astype(int)
+    counts = (is_there.swapaxes(1, 2) @ is_there)[:, None, rows, columns, None].repeat(2, axis=3)
+    sums = np.stack([sums.real, sums.imag], axis=-1).astype(np.int32)
+    return solve(sums, counts, old, ARRAY, without, SPECTRA)
 
 
 def coherence(gains, receivers=RECEIVERS):
@@ -114,3 +115,63 @@ def test_calibrate_works_with_separate_rights_to_control_and_to_read(bed):
             source.send(samples, timeout=120)
             source.flush(timeout=120)
     assert coherence(call.result()[0], RECEIVERS[:, 0, :1]).min() > 0.99
+
+
+UNEVEN = (RECEIVERS * np.array([1.3, 1.25, 1.2, 0.85, 0.8, 0.75])[:, None, None]).astype(np.complex64)
+
+
+def turned(antenna, x, y):
+    return np.exp(1j * np.outer(np.arange(ANTENNAS) == antenna, [x, y]))[..., None]
+
+
+def assert_undoes(gains, receivers):
+    """With the flux scale and the phases that the array began with."""
+    assert (
+        np.abs(gains * receivers - 1).max() < 0.2
+        and np.abs((gains * receivers).mean(axis=2) - 1).max() < 0.06
+    )
+
+
+@pytest.mark.parametrize("drifting, left_out", [(3, 0), (0, 3)])
+def test_calibrations_without_an_antenna_keep_the_flux_scale_and_the_phases(drifting, left_out):
+    gains = 1 / UNEVEN
+    for receivers in UNEVEN * turned(drifting, 0.7, -1.5), UNEVEN:
+        gains, _ = calibrated(receivers, gains, without=[left_out])
+        assert_undoes(gains, receivers)
+
+
+def test_the_repair_of_the_first_antenna_keeps_the_phase_between_the_polarisations():
+    gains, _ = calibrated(UNEVEN * (np.arange(ANTENNAS) > 0)[:, None, None], 1 / UNEVEN)
+    assert not gains[0].any()
+    assert_undoes(calibrated(UNEVEN * turned(0, 1, 2), gains)[0], UNEVEN * turned(0, 1, 2))
+
+
+def test_feeds_that_share_no_anchor_with_the_old_gains_get_none():
+    old = (1 / UNEVEN) * (np.arange(ANTENNAS) < 3)[:, None, None]
+    gains, report = calibrated(UNEVEN, old, without=[0, 1, 2])
+    assert gains is None and not report["polarisations"]["x"]["solved"]
+
+
+@pytest.mark.parametrize("lost", [0.56, 0.5, 0.45])
+def test_outages_in_turn_take_no_gain_away(lost):
+    present = np.ones((4, SPECTRA, ANTENNAS, 1, 1))
+    present[:, : int(lost * SPECTRA), :3] = present[:, -int(lost * SPECTRA) :, 3:] = 0
+    receivers = UNEVEN * turned(1, 1, 1) * turned(4, 1, 1)
+    gains, report = calibrated(receivers, 1 / UNEVEN, present)
+    measured = [it["x"]["measured"] for it in report["antennas"].values()]
+    assert sum(measured) == (0 if lost > 0.5 else 3)
+    assert gains is None if lost > 0.5 else gains.all()
+    if gains is not None:
+        assert_undoes(gains[measured], receivers[measured])
+
+
+@pytest.mark.parametrize("is_elsewhere", [True, False], ids=["a transmitter", "a line of the calibrator"])
+def test_a_bright_channel_gets_new_gains_only_if_they_continue_the_band(is_elsewhere):
+    delays = np.exp(2j * np.pi * np.outer(np.linspace(-1.3, 2, ANTENNAS), np.fft.fftfreq(CHANNELS)))
+    receivers = RECEIVERS[..., :1] * delays[:, None]
+    seen = receivers.copy()
+    seen[..., 3] = 2 * (RECEIVERS if is_elsewhere else receivers)[..., 3]
+    gains, report = calibrated(seen)
+    assert report["polarisations"]["x"]["spoilt_channels"] == [3] * is_elsewhere
+    assert (gains[..., 3] == 1).all() == is_elsewhere
+    assert (coherence(gains, receivers) > 0.99).sum() == 2 * (CHANNELS - is_elsewhere)

@@ -7,10 +7,13 @@ import pytest
 from array_site import RETUNE
 from astropy import units
 from astropy.coordinates import SkyCoord
+from astropy.time import Time
+from astropy.utils import iers
 from night_kit import (
     CHANNELS,
     FREQUENCY,
     PLACES,
+    RATE,
     SOURCES,
     as_samples,
     image_peak,
@@ -27,6 +30,7 @@ from retune.observing.pointing import TABLES, Span
 from retune.observing.schedule import ScheduleReader, read_start
 from retune.observing.telescope import Telescope
 from retune.observing.uvh5 import write_uvh5
+from retune.tracking import Tracker
 
 
 def read(folder):
@@ -188,3 +192,48 @@ def test_real_samples_are_followed_by_a_program_that_is_changed_as_the_manual_sa
         antennas=samples, arrived=np.ones((count // 128, 6, 2), np.uint8), threads=1
     )
     assert made["beams"][:, 0].mean() / (88**2 * 6**2 * 2 * 400 * 16) == pytest.approx(1, rel=0.05)
+
+
+def write_times(folder, start, *scans):
+    """With no quotes."""
+    lines = [f"[[scans]]\nsource = 'A'\nra = 0\ndec = -85\nseconds = 60\n{it}" for it in scans]
+    write_array(folder)
+    (folder / "scans.toml").write_text("\n".join([f"start = {start}", "record = ['beams.fil']", *lines]))
+
+
+def test_a_time_is_used_as_it_was_typed_or_refused(tmp_path):
+    write_times(tmp_path, "2026-06-01T21:00:00.004287901+01:00 # late", "at = 2026-06-01 20:00:01.000000001Z")
+    assert read(tmp_path)[0].start == np.datetime64("2026-06-01T20:00:00.004287901")
+    write_times(
+        tmp_path, "2016-12-31T23:59:00Z", "at = 2016-12-31T23:59:30Z", "", "at = 2017-01-01T00:02:00Z"
+    )
+    scans = read(tmp_path)[1]
+    assert [(it.start / RATE, it.end / RATE) for it in scans] == [(30, 90), (90, 150), (181, 241)]
+    assert scans[1].name == "20170101T000029_A"
+    for year in 2611, 1600:
+        write_times(tmp_path, "2026-06-01T00:00:00Z", f"at = {year}-06-01T12:00:00Z")
+        with pytest.raises(Error, match="`at` must lie in the years"):
+            read(tmp_path)
+
+
+def test_a_tracker_refuses_times_for_which_the_earths_orientation_is_unknown():
+    with iers.earth_orientation_table.set(final := iers.IERS_B.open()):
+        start = Time(final["MJD"][-1].value - 0.5, format="mjd")
+        tracker = Tracker(PLACES, *SOURCES["A"], start=start, sample_rate=RATE, frequency=FREQUENCY)
+        assert tracker.delays().shape == (6, 13)
+        for late in lambda at: tracker.delays(at), lambda at: tracker.weights(0, 0, 4, at):
+            with pytest.raises(ValueError, match="orientation is known only until"):
+                late(86_400 * RATE)
+
+
+@pytest.mark.parametrize("beams, used", [(4, 1), (4, 2), (4, 3), (16, 5)])
+def test_interference_reaches_most_beams_and_the_sky_few_however_many_are_in_use(tmp_path, beams, used):
+    """The trigger takes an undispersed pulse for the sky's if at most a third of the program's beams see it."""
+    write_array(tmp_path, dict(beams=beams))
+    further = [dict(ra=SOURCES["A"][0] + 0.1 * it, dec=SOURCES["A"][1]) for it in range(1, used)]
+    write_scans(tmp_path, scan("a", 0, 1, beams=further))
+    instrument, (planned,) = read(tmp_path)
+    weights = Span(planned, "weights", 0, RATE).contents(instrument).swapaxes(0, 1).reshape(beams, -1)
+    assert weights.any(axis=1).sum() > beams / 2
+    for beam in range(used):
+        assert ((weights == weights[beam]).all(axis=1).sum() <= beams // 3) == (used >= 3)

@@ -111,8 +111,7 @@ def test_the_night_in_the_manual(deployment, monkeypatch):
     exec(digitisers.replace(pacing, "pace(number * HEAP / RATE); time.sleep(HEAP / RATE)"), sky)
 
     assert not night.events
-    assert night.scheduler.wait(PATIENCE) == 0, night.log()
-    assert night.log().count(": complete") == 4 and "Traceback" not in night.log()
+    check_verdicts(night.scheduler.wait(PATIENCE), night.log())
     assert [it.wait(PATIENCE) for it in (*night.gateways, night.follower)] == [0] * 5
     exec(morning, {})
 
@@ -121,6 +120,23 @@ def test_the_night_in_the_manual(deployment, monkeypatch):
     check_voltages(voltages)
     check_calibration(sky["receivers"])
     check_image()
+
+
+def check_verdicts(status, log):
+    """The digitisers stand still while the test waits, so the gateways may go on without them."""
+    assert "Traceback" not in log
+    verdicts = [next(it for it in log.splitlines() if it.startswith(f"{name}: ")) for name in SCANS]
+    assert status == (0 if all(it.endswith(": complete") for it in verdicts) else 3), log
+    for name, verdict in zip(SCANS, verdicts, strict=True):
+        real = np.delete(np.load(f"archive/{name}/real.npy"), [4] * (name == "image"), axis=1)
+        shares = real.reshape(-1, 1024 // INTEGRATE, real[0].size).mean(axis=1)
+        faults = [it for it in verdict.split(": ")[-1].split("; ") if it != "complete"]
+        is_empty = (real < 1).all(axis=(1, 2)).any()
+        assert any("no feed had all" in it for it in faults) == is_empty, verdict
+        assert faults or shares.all(), verdict
+        assert all(
+            "no feed had all" in it or "nothing came" in it and shares.min() <= 0.5 for it in faults
+        ), verdict
 
 
 def replayed(site, samples):

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from calibration_kit import calibrate_on
 
 import retune
 
@@ -327,3 +328,17 @@ def test_sound_antennas_among_blind_ones_get_gains_whatever_their_numbers(antenn
     assert corrected[sees].all(), f"{np.mean(corrected[sees] == 0):.0%} of the sound gains are 0"
     assert not corrected[~sees].any()
     np.testing.assert_allclose(corrected[sees] / true[sees][0], 1, atol=0.25)
+
+
+def test_a_channel_with_a_steady_transmitter_keeps_its_gains_and_is_named(bed):
+    draw = np.random.default_rng(0)
+    noise, (receivers, elsewhere) = (
+        draw.normal(0, 10, (1 << 15, 9, 2)) @ [1, 1j],
+        np.exp(7j * draw.random((2, 8))),
+    )
+    tone = 8 * np.exp(2j * np.pi * 5 * np.arange(len(noise)) / 16)
+    sky = noise[:, :1] * receivers + noise[:, 1:] + np.outer(tone, elsewhere)
+    with pytest.warns(UserWarning, match=r"channels \[5\] seem to hold a transmitter"):
+        gains, _ = calibrate_on(bed, sky, integrate=1024, channels=16, taps=4)[0].result()
+    assert (gains[:, 5] == 1).all()
+    assert np.abs(np.delete(gains, 5, axis=1).T @ receivers).min() > 7.8

@@ -51,7 +51,8 @@ impl FilterbankArgs {
             (None, Some((right_ascension, declination))) => vec![Pointing { right_ascension, declination }],
             (None, None) => stated.pointings,
         };
-        let source = Source { name: self.source_name.clone().or(stated.name), pointings };
+        let source =
+            Source { name: self.source_name.clone().or(stated.name), pointings, feeds: stated.feeds };
         Ok(match kind {
             Kind::Dada => Format::Dada { observation, source },
             Kind::Filterbank => {

@@ -177,6 +177,14 @@ impl Client {
         }
     }
 
+    /// Takes back the versions of a table that begin at these positions. Those up to the horizon stay.
+    pub async fn withdraw_tables(&self, name: &str, positions: Vec<Position>) -> Result<()> {
+        let (run, graph) = self.run().await?;
+        let names = graph.tables.iter().map(|table| table.name.as_str());
+        let table = graph.table(name).ok_or_else(|| Error::unknown("table", name, names))?.0;
+        self.for_run(run).order(Request::WithdrawTables { run, table, positions }).await
+    }
+
     /// Turns down the contents of an update, and says from where better ones could take effect.
     pub async fn refuse(&self, problem: impl Display) -> Error {
         let earliest = self.status().await.ok().and_then(|status| status.run?.earliest_update);

@@ -1,6 +1,7 @@
 //! A file for each beam of an output, with channels in order of frequency: SIGPROC filterbanks, or DADA.
 
 use std::fs::File;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use crate::labels::CHANNEL;
 pub use crate::levels::Measured;
 use crate::levels::{self, Levels};
 use crate::overwrite::Lock;
+use crate::stokes::Conversion;
 use crate::{Error, Labels, Problem, Source, dada, filterbank, has_extension};
 
 /// In a path, this stands for the number of the beam.
@@ -69,6 +71,9 @@ pub struct FileSet {
     elem: Elem,
     /// For each element of a spectrum in a file, its place in that beam's part of a token.
     order: Vec<usize>,
+    /// The polarisations or Stokes parameters that are taken.
+    products: Range<usize>,
+    conversion: Option<Conversion>,
     spectra: Spectra,
     /// Beside each filterbank of eight bits, one that keeps as floats the first spectra, which fix its levels.
     levels: Option<Box<FileSet>>,
@@ -89,13 +94,13 @@ impl FileSet {
         };
         let (region, axes) = (shape.region(slice).0, Vec::from_iter(shape.axes.iter().map(|it| &*it.name)));
         let layout = match axes[..] {
-            [CHANNEL] => Some((0..1, 1)),
-            ["pol" | "stokes", CHANNEL] => Some((0..1, region[0].len())),
-            [_, CHANNEL] => Some((region[0].clone(), 1)),
-            [_, "pol" | "stokes", CHANNEL] => Some((region[0].clone(), region[1].len())),
+            [CHANNEL] => Some((0..1, 0..1)),
+            ["pol" | "stokes", CHANNEL] => Some((0..1, region[0].clone())),
+            [_, CHANNEL] => Some((region[0].clone(), 0..1)),
+            [_, "pol" | "stokes", CHANNEL] => Some((region[0].clone(), region[1].clone())),
             _ => None,
         };
-        let Some(((beams, products), band)) =
+        let Some(((beams, product_range), band)) =
             layout.zip(labels.band()).filter(|_| elems.contains(&shape.elem))
         else {
             let elems = Vec::from_iter(elems.iter().map(|elem| elem.name())).join(" or ");
@@ -104,7 +109,7 @@ impl FileSet {
                  band that no earlier stage can have moved, and perhaps the axes `beam` and `pol` or `stokes` before them, and this output is {shape}; write a .npy file"
             )));
         };
-        let taken = &region[region.len() - 1];
+        let (taken, products) = (&region[region.len() - 1], product_range.len());
         let mut channels: Vec<usize> = taken.clone().collect();
         channels.sort_by(|&a, &b| band.offset(a).total_cmp(&band.offset(b)));
         if channels.windows(2).any(|pair| band.offset(pair[1]) - band.offset(pair[0]) != 1.0) {
@@ -148,20 +153,33 @@ impl FileSet {
             files: beams.map(|beam| (beam, pattern.replace(BEAM, &beam.to_string()).into())).collect(),
             elem: shape.elem,
             order: (0..products * channels.len()).map(place).collect(),
+            products: product_range,
+            conversion: None,
             spectra,
             levels: None,
         })
     }
 
-    /// The same files, with the source in their headers.
+    /// The same files, with the source in their headers, and its Stokes parameters in place of those of `detect`.
     pub fn of_source(mut self, source: Source) -> Result<FileSet, Error> {
         let (pointings, beams) = (source.pointings.len(), self.spectra.beams);
         if pointings > 1 && pointings != beams {
             let problem = format!("there are {pointings} pointings, but the whole output has {beams} beams");
             return Err(Error { path: self.files[0].1.clone(), problem: Problem::Unfit(problem) });
         }
+        let labels = self.spectra.labels;
+        let sideband = labels.band().expect("a set of files has a band").sideband;
+        self.conversion =
+            Conversion::new(labels.stokes, sideband, source.feeds, self.products.clone()).map_err(
+                |problem| Error { path: self.files[0].1.clone(), problem: Problem::Unfit(problem.into()) },
+            )?;
         self.spectra.source = source;
         Ok(self)
+    }
+
+    /// The same files, with the Stokes parameters as `detect` gives them. Release 572a65b0 began its files so.
+    pub fn unconverted(self) -> FileSet {
+        FileSet { conversion: None, ..self }
     }
 
     /// The same filterbanks, with a byte for each value.
@@ -231,6 +249,10 @@ impl FileSet {
             2 => reorder::<2>(part, &self.order, spectra),
             4 => reorder::<4>(part, &self.order, spectra),
             _ => reorder::<8>(part, &self.order, spectra),
+        }
+        if let (Some(conversion), Elem::F32) = (&self.conversion, self.elem) {
+            let run = if self.kind == Kind::Filterbank { self.spectra.channels } else { 1 };
+            conversion.apply(&mut spectra[start..], run);
         }
         if self.elem == Elem::Ci32 {
             for number in spectra[start..].as_chunks_mut().0 {
@@ -342,6 +364,11 @@ impl Writer {
 
     pub fn tokens(&self) -> u64 {
         self.tokens
+    }
+
+    /// Whether the files have other Stokes parameters than the tokens.
+    pub fn is_converting(&self) -> bool {
+        self.file_set.conversion.is_some()
     }
 
     /// The size of one token of the slice.

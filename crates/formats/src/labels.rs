@@ -3,6 +3,7 @@
 use jiff::Timestamp;
 use retune_graph::{Graph, Lineage, Numbered, Read, Stage, StreamId, Stride};
 
+use crate::stokes::Origin;
 use crate::{Band, Observation};
 
 pub(crate) use retune_graph::CHANNEL;
@@ -13,6 +14,7 @@ pub struct Labels {
     observation: Observation,
     timing: Timing,
     band: Option<Band>,
+    pub(crate) stokes: Origin,
 }
 
 /// Where the tokens of a stream lie among the positions.
@@ -39,7 +41,7 @@ impl Timing {
 impl Labels {
     pub fn new(graph: &Graph, stream: StreamId, observation: Observation) -> Labels {
         let band = Band::of(graph, stream, &observation);
-        Labels { observation, timing: Timing::of(graph, stream), band }
+        Labels { observation, timing: Timing::of(graph, stream), band, stokes: Origin::of(graph, stream) }
     }
 
     /// When a token's interval begins.

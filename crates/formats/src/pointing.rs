@@ -2,6 +2,8 @@
 
 use retune_graph::{Diagnostic, Program};
 
+use crate::Feeds;
+
 /// The value of a parameter that is not known.
 const UNKNOWN: &str = "unknown";
 /// As a source's name, this asks for the names that files have when no source is given.
@@ -22,6 +24,8 @@ pub struct Source {
     pub name: Option<String>,
     /// None if it is not known, one for all beams, or one for each.
     pub pointings: Vec<Pointing>,
+    /// What it was observed with.
+    pub feeds: Feeds,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -64,7 +68,8 @@ impl Source {
             (Some(_), None) => return Err(refusal("source_ra", "give `source_dec` too".into())),
             (None, Some(_)) => return Err(refusal("source_dec", "give `source_ra` too".into())),
         };
-        Ok(Source { name: name.map_err(|error| refusal("source_name", error.to_string()))?, pointings })
+        let name = name.map_err(|error| refusal("source_name", error.to_string()))?;
+        Ok(Source { name, pointings, feeds: Feeds::default() })
     }
 
     pub fn parse_name(name: &str) -> Result<String, SourceError> {

@@ -26,6 +26,11 @@ pub trait Op: Any + Debug + Send + Sync {
         false
     }
 
+    /// Whether an axis `stokes` that it writes is made from two polarisations, taken for x and y of an upper sideband.
+    fn is_detector(&self) -> bool {
+        false
+    }
+
     /// Whether it turns bytes into the samples that are packed in them, along the axis `byte` if they have it.
     fn is_unpacker(&self) -> bool {
         false

@@ -3,10 +3,12 @@
 from __future__ import annotations
 
 import fcntl
+import io
 import json
 import os
 import secrets
 import threading
+from bisect import bisect
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import asdict, dataclass, field, replace
@@ -14,7 +16,7 @@ from pathlib import Path
 
 import numpy as np
 
-from retune.observing.instrument import CORRELATOR, Instrument
+from retune.observing.instrument import Instrument
 from retune.observing.schedule import Scan
 from retune.observing.settings import ScheduleError
 from retune.tokens import Array
@@ -22,7 +24,7 @@ from retune.tokens import Array
 SUBSCRIPTION = "schedule-"
 """Each archive's subscription has a name that begins so."""
 CALIBRATE, EXPORT = "(calibration)", "(uvh5)"
-"""The jobs of a part, besides recording each output."""
+"""The jobs of a part, besides recording each output. Every part has the second, which ends it."""
 _GAINS = "gains"
 
 
@@ -39,6 +41,10 @@ class Part:
     is_closed: bool = False
     cut: int | None = None
     """Where some of its files stop short, because their output ended or was given up."""
+    faults: list[str] | None = None
+    """What its files lack before that, once they have been judged."""
+    is_calibrated: bool | None = None
+    """Whether its scan had gains for both polarisations after it. Release 572a65b0 did not note that."""
 
 
 @dataclass
@@ -50,6 +56,8 @@ class Progress:
     end: int | None = None
     """Where the stream or the program ends, once that is known."""
     parts: list[Part] = field(default_factory=list)
+    gains: list[int] = field(default_factory=list)
+    """Where each version of `gains` begins that has been saved. No other file in that folder is the run's."""
 
 
 @contextmanager
@@ -57,15 +65,30 @@ def replacing(path: Path) -> Iterator[Path]:
     """Gives a draft to write, which then takes the file's place whole, even in a power cut."""
     make_folder(path.parent)
     draft = path.with_name(f".draft.{path.name}")
-    yield draft
-    _sync(draft)
-    draft.replace(path)
+    try:
+        yield draft
+        _sync(draft)
+        draft.replace(path)
+    finally:
+        draft.unlink(missing_ok=True)
     _sync(path.parent)
 
 
 def write_json(path: Path, value: object) -> None:
-    with replacing(path) as draft:
-        draft.write_text(json.dumps(value, indent=1) + "\n")
+    _write(path, (json.dumps(value, indent=1) + "\n").encode())
+
+
+def write_array(path: Path, array: Array) -> None:
+    # Given a path, NumPy can miss that the disk is full.
+    np.save(contents := io.BytesIO(), array)
+    _write(path, contents.getvalue())
+
+
+def _write(path: Path, contents: bytes) -> None:
+    """A file that has these contents already needs no room."""
+    if not (path.is_file() and path.read_bytes() == contents):
+        with replacing(path) as draft:
+            draft.write_bytes(contents)
 
 
 def make_folder(path: Path) -> None:
@@ -73,6 +96,10 @@ def make_folder(path: Path) -> None:
         make_folder(path.parent)
         path.mkdir(exist_ok=True)
         _sync(path.parent)
+
+
+def _holds_something(path: Path) -> bool:
+    return path.exists() and not (path.is_dir() and not any(path.iterdir()))
 
 
 def _sync(path: Path) -> None:
@@ -90,8 +117,8 @@ class Archive:
         self.folder, self._records = folder, folder / ".schedule"
         self.scans: list[Scan] = []
         self.start: np.datetime64 | None = None
-        self.geometry = ""
-        """The last two are those for which the scans were accepted."""
+        self.geometry = self.setup = ""
+        """The last three are those for which the scans were accepted. Release 572a65b0 kept no `setup`."""
         self.progress = Progress()
         self._lock, self._claim = threading.Lock(), -1
         if self._records.exists():
@@ -111,29 +138,38 @@ class Archive:
             found = json.loads(path.read_text())
             self.scans = [Scan(**it) for it in found["scans"]]
             self.start, self.geometry = np.datetime64(found["start"]), found["geometry"]
+            self.setup = found.get("setup", "")
         if (path := self._records / "progress.json").exists():
             found = json.loads(path.read_text())
             self.progress = Progress(**found | {"parts": [Part(**it) for it in found["parts"]]})
+            # Release 572a65b0 listed no gains, and gave the last job only to parts with visibilities.
+            if "gains" not in found and found["run"]:
+                self.progress.gains = sorted(int(it.stem) for it in self.folder.glob(f"{_GAINS}/[0-9]*.npy"))
+            for part in self.progress.parts:
+                part.jobs += [EXPORT] * (bool(part.jobs) and EXPORT not in part.jobs)
         else:
             write_json(path, asdict(self.progress))
 
     def check_room(self, scans: list[Scan]) -> None:
-        """Refuses new scans whose folders hold something."""
+        """Refuses new scans whose folders hold something, and a new archive that has gains."""
+        if not self.progress.run and _holds_something(path := self.folder / _GAINS):
+            raise ScheduleError(f"{path} is not of this run; move it away, or name a new folder")
         for name in {scan.name for scan in scans} - {part.scan for part in self.progress.parts}:
             if name == _GAINS:
                 raise ScheduleError(f"the archive needs the folder `{name}`; give the scan another `name`")
-            if (path := self.folder / name).exists() and not (path.is_dir() and not any(path.iterdir())):
+            if _holds_something(path := self.folder / name):
                 raise ScheduleError(f"{path} exists already; move it away, or give the scan another `name`")
 
     def accept(self, scans: list[Scan], instrument: Instrument) -> None:
-        self.start, self.geometry = instrument.start, instrument.telescope.geometry
         accepted = {
-            "start": str(self.start),
-            "geometry": self.geometry,
+            "start": str(instrument.start),
+            "geometry": instrument.telescope.geometry,
+            "setup": instrument.setup,
             "scans": [asdict(it) for it in scans],
         }
         write_json(self._records / "scans.json", accepted)
-        self.scans = scans
+        self.scans, self.start = scans, instrument.start
+        self.geometry, self.setup = instrument.telescope.geometry, instrument.setup
 
     @contextmanager
     def changing(self) -> Iterator[Progress]:
@@ -147,9 +183,13 @@ class Archive:
 
     def finish(self, part: Part, job: str, cut: int | None = None) -> None:
         with self.changing() as progress:
-            part = next(it for it in progress.parts if it.start == part.start)
+            part = _same(part, progress)
             part.jobs.remove(job)
             part.cut = min((it for it in (part.cut, cut) if it is not None), default=None)
+
+    def note(self, part: Part, **fields: object) -> None:
+        with self.changing() as progress:
+            vars(_same(part, progress)).update(fields)
 
     def scan(self, part: Part) -> Scan:
         return next(scan for scan in self.scans if scan.name == part.scan)
@@ -159,15 +199,22 @@ class Archive:
         earlier = sum(it.scan == part.scan and it.start < part.start for it in self.progress.parts)
         return self.folder / part.scan / f"{stem}{f'.part{earlier + 1}' if earlier else ''}.{extension}"
 
-    def sums(self, part: Part) -> list[Array]:
-        """The correlator's outputs, as far as both have been recorded. A part too short for one has no files."""
-        paths = [self.path(part, output, "npy") for output in CORRELATOR]
-        sums = [np.load(it, mmap_mode="r") if it.exists() else np.empty(0) for it in paths]
-        return [it[: min(map(len, sums))] for it in sums]
+    def recorded(self, part: Part, output: str) -> Path:
+        """The file that an output is recorded in. One for each beam has `{beam}` in its name."""
+        extension = self.scan(part).record.get(output, "npy").replace("uvh5", "npy")
+        return self.path(part, output if extension == "npy" else output + "-{beam}", extension)
 
     def gains(self, position: int) -> Path:
         """Where the version of `gains` is kept that begins at a position."""
         return self.folder / _GAINS / f"{position}.npy"
 
-    def gains_positions(self) -> list[int]:
-        return sorted(int(path.stem) for path in self.folder.glob(f"{_GAINS}/[0-9]*.npy"))
+    def gains_between(self, start: int, end: int) -> list[Path]:
+        """The versions that were in force at any of these positions."""
+        changes = self.progress.gains
+        return [
+            self.gains(it) for it in changes[max(0, bisect(changes, start) - 1) : bisect(changes, end - 1)]
+        ]
+
+
+def _same(part: Part, progress: Progress) -> Part:
+    return next(it for it in progress.parts if it.start == part.start)

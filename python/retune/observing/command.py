@@ -18,7 +18,7 @@ from retune.observing.archive import Archive
 from retune.observing.instrument import Instrument
 from retune.observing.products import is_calibrated
 from retune.observing.schedule import Scan, ScheduleReader, amended, read_start
-from retune.observing.scheduler import Scheduler, log, present
+from retune.observing.scheduler import Scheduler, log, present, running_program
 from retune.observing.telescope import Telescope
 
 INCOMPLETE = 3
@@ -38,23 +38,24 @@ def main(clock: str, array: str, scans: str, archive: str | None = None, *cluste
     try:
         folder = None if archive is None else Archive(Path(archive))
         start = folder.start if folder and folder.progress.run and folder.start else read_start(Path(scans))
-        instrument = Instrument(Telescope.read(Path(array)), start)
+        telescope, cluster = Telescope.read(Path(array)), [Cluster(it) for it in clusters]
+        instrument = Instrument(telescope, start, running_program(cluster[0], folder) if folder else None)
         schedule, is_live = ScheduleReader(Path(scans), instrument), clock == "live"
         if folder is None:
             instrument.check_gains()
             for scan in amended([], schedule.read(), present(instrument, is_live), instrument):
                 print(_listed(scan, instrument))
         else:
-            Scheduler(instrument, schedule, folder, [Cluster(it) for it in clusters], is_live).run()
+            Scheduler(instrument, schedule, folder, cluster, is_live).run()
             for scan in folder.scans:
                 lacks = _shortfalls(scan, folder, instrument)
                 print(f"{_listed(scan, instrument)}: {'; '.join(lacks) or 'complete'}")
                 status = INCOMPLETE if lacks else status
+        sys.stdout.flush()
     except (Error, OSError) as error:
         print(f"error: {error}", file=sys.stderr)
         status = 1
     # The other threads may be anywhere, even inside a library that the interpreter's shutdown would unload.
-    sys.stdout.flush()
     os._exit(status)
 
 
@@ -73,5 +74,5 @@ def _shortfalls(scan: Scan, archive: Archive, instrument: Instrument) -> list[st
         if reached < start:
             lacks.append(f"lacks {instrument.utc(reached)} to {instrument.utc(start)}")
         reached = end
-    is_uncalibrated = scan.calibrate and not is_calibrated(archive.folder / scan.name, all)
-    return lacks + ["not calibrated"] * is_uncalibrated
+    lacks += [fault for part in parts for fault in part.faults or []]
+    return lacks + ["not calibrated"] * (scan.calibrate and not is_calibrated(scan, archive))

@@ -54,13 +54,12 @@ class Recorder:
 
     def _open(self, part: Part, first: int) -> _native.Recording:
         scan, output = self._archive.scan(part), self._output
-        extension = scan.record.get(output, "npy").replace("uvh5", "npy")
         beams = dict(self._instrument.outputs[output].axes).get("beam")
         # An output may have picked some beams, and then nothing says where each of them points.
         has_all = beams == self._instrument.beams
         pointings = [(ra, dec) for ra, dec in scan.beams + scan.beams[:1] * ((beams or 0) - len(scan.beams))]
-        path = self._archive.path(part, output if extension == "npy" else output + "-{beam}", extension)
+        path = self._archive.recorded(part, output)
         make_folder(path.parent)
         used = {"beam": (0, len(scan.beams))} if has_all else {}
-        observed = scan.source, pointings if has_all else []
+        observed = scan.source, pointings if has_all else [], self._instrument.telescope.polarisations
         return self._client.record(output, self._archive.progress.subscription, (first, used), path, observed)

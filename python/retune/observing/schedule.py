@@ -10,10 +10,9 @@ from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
-from astropy.time import Time
-from astropy.utils import iers
 
 from retune import _native
+from retune.labels import span_between, time_after
 from retune.observing.instrument import CORRELATOR, Instrument
 from retune.observing.settings import ScheduleError, Section
 from retune.tracking import SPEED_OF_LIGHT
@@ -63,11 +62,12 @@ class ScheduleReader:
         file = Section.read(self.path).allow("start", "record", "scans")
         if file.time("start") != self._instrument.start:
             raise file.error(f"`start` must stay {self._instrument.start}Z for as long as the run lasts")
-        timed: list[tuple[np.datetime64, np.datetime64, Scan]] = []
+        timed: list[tuple[np.timedelta64, np.timedelta64, Scan]] = []
         for number, values in enumerate(file.get("scans", list), 1):
             section = Section(values, f"{self.path}, scan {number}")
             section.allow(*"name source ra dec at seconds record beams without calibrate".split())
-            begins = timed[-1][1] if timed and "at" not in section.values else section.time("at")
+            follows = timed and "at" not in section.values
+            begins = timed[-1][1] if follows else span_between(self._instrument.start, section.time("at"))
             ends = begins + np.timedelta64(
                 round(section.number("seconds", within=(0, _LONGEST_SCAN)) * 1e9), "ns"
             )
@@ -84,15 +84,18 @@ class ScheduleReader:
                 )
         return [scan for *_, scan in timed]
 
-    def _scan(self, section: Section, begins: np.datetime64, ends: np.datetime64, record: list[str]) -> Scan:
+    def _scan(
+        self, section: Section, begins: np.timedelta64, ends: np.timedelta64, record: list[str]
+    ) -> Scan:
+        """The two times count from `start`."""
         instrument, telescope = self._instrument, self._instrument.telescope
         source = section.get("source", str)
-        stamp = re.sub("[-:]", "", np.datetime_as_string(begins, "s"))
+        stamp = re.sub("[-:]", "", str(np.datetime_as_string(time_after(instrument.start, begins), "s")))
         name = section.get("name", str, stamp + "_" + re.sub(r"[^\w+.-]", "_", source))
         if not re.fullmatch(r"\w[\w+.-]{0,99}", name):
             raise section.error(f"`{name}` cannot name a folder; use up to 100 letters, digits and `_+-.`")
         section.place += f" ({name})"
-        if begins < instrument.start:
+        if begins < np.timedelta64(0):
             raise section.error(f"its time has passed: it is before `start`, {instrument.start}Z")
         start, end = max(0, instrument.position(begins)), instrument.position(ends)
         calibrate = section.get("calibrate", bool, False)
@@ -179,15 +182,14 @@ class ScheduleReader:
 
     def _check_elevation(self, section: Section, scan: Scan) -> None:
         instrument, telescope = self._instrument, self._instrument.telescope
-        known = Time(iers.earth_orientation_table.get()["MJD"][-1].value, format="mjd", scale="tai").isot[:10]
-        if instrument.time(scan.end) >= np.datetime64(known):
-            raise section.error(
-                f"the Earth's orientation is known only until {known}; run `pip install --upgrade astropy-iers-data`"
-            )
         count = 2 + int((scan.end - scan.start) / telescope.sample_rate / _ELEVATION_STEP)
         positions, (ra, dec) = np.linspace(scan.start, scan.end, count), np.transpose(scan.beams)
         with section.blamed():
-            elevations = instrument.tracker(*scan.beams[0]).elevations(ra, dec, positions)
+            elevations = (tracker := instrument.tracker(*scan.beams[0])).elevations(ra, dec, positions)
+            # A table that could not be made would leave an accepted scan unobserved.
+            tracker.delays(
+                scan.start, min(scan.renewals["delays"], scan.end - scan.start) / telescope.sample_rate
+            )
         beam, moment = np.unravel_index(elevations.argmin(), elevations.shape)
         if (lowest := elevations.min()) < telescope.lowest_elevation:
             limit = (
@@ -199,13 +201,16 @@ class ScheduleReader:
             )
 
 
-def amended(accepted: list[Scan], wanted: list[Scan], earliest: int, instrument: Instrument) -> list[Scan]:
+def amended(
+    accepted: list[Scan], wanted: list[Scan], earliest: int, instrument: Instrument, slack: int = 0
+) -> list[Scan]:
     """The scans to go on with, if nothing can change before position `earliest`.
 
-    A scan that is over stays as it was, whether or not the file still lists it.
+    A scan that is over stays as it was, whether or not the file still lists it. A refusal names a time that will
+    still do once `slack` more positions have passed.
     """
     begun = {scan.name: scan for scan in accepted if scan.start < earliest}
-    keys, soonest = {scan.key for scan in wanted}, instrument.utc(earliest + instrument.grid)
+    keys, soonest = {scan.key for scan in wanted}, instrument.utc(earliest + slack + instrument.grid)
     for scan in begun.values():
         if scan.end > earliest and scan.key not in keys:
             raise ScheduleError(

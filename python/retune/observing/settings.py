@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+import re
 import tomllib
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -17,6 +18,10 @@ from retune.errors import Error
 
 _REQUIRED: Any = object()
 _KINDS = {str: "text in quotes", bool: "true or false", list: "a list", dict: "a table"}
+_FINE_TIME = re.compile(r"(=\s*)(\d{4}-\d\d-\d\d[Tt ]\d\d:\d\d:\d\d\.\d{7,}(?:[Zz]|[+-]\d\d:\d\d)?)")
+"""A value of which `tomllib` would keep only the microseconds, unless it is put in quotes."""
+_YEARS = range(1970, 2200)
+"""NumPy's nanoseconds wrap round soon after these."""
 
 
 class ScheduleError(Error):
@@ -35,7 +40,7 @@ class Section:
     @staticmethod
     def read(path: Path) -> Section:
         try:
-            return Section(tomllib.loads(path.read_text("utf-8-sig")), str(path))
+            return Section(tomllib.loads(_FINE_TIME.sub(r'\1"\2"', path.read_text("utf-8-sig"))), str(path))
         except (OSError, ValueError) as error:
             raise ScheduleError(f"cannot read {path}: {error}") from None
 
@@ -82,4 +87,7 @@ class Section:
 
     def time(self, key: str) -> np.datetime64:
         with self.blamed():
-            return np.datetime64(_native.utc_text(str(self.get(key))).removesuffix("Z"), "ns")
+            text = _native.utc_text(str(self.get(key)))
+        if not (text[:4].isdigit() and int(text[:4]) in _YEARS):
+            raise self.error(f"`{key}` must lie in the years {_YEARS[0]} to {_YEARS[-1]}, and not at {text}")
+        return np.datetime64(text.removesuffix("Z"), "ns")

@@ -2,16 +2,18 @@
 
 from __future__ import annotations
 
+import math
 from functools import lru_cache
 from pathlib import Path
 from typing import Any
 
-import h5py
 import numpy as np
 from astropy import units
 from astropy.coordinates import EarthLocation
 from astropy.time import Time
 
+from retune.observing import hdf5
+from retune.observing.clipping import clipped_in_sums, powers_of_feeds
 from retune.observing.instrument import CORRELATOR, Instrument
 from retune.observing.schedule import Scan
 from retune.tokens import Array
@@ -28,14 +30,18 @@ def write_uvh5(
     visibilities: Array,
     counts: Array,
     gains: list[Path],
+    levels: Array | None = None,
 ) -> None:
-    """For each integration it takes the position of its middle, the correlator's sums, and a file of gains to apply."""
+    """For each integration it takes the position of its middle, the correlator's sums, and a file of gains to apply.
+
+    `levels` are that output's tokens, as far as there are any.
+    """
     telescope = instrument.telescope
     products = [it for it in _PRODUCTS if it[0] in telescope.polarisations]
     first, second = np.triu_indices(len(telescope.antennas))
     # The feeds that each product of each baseline joins, as [baselines, products].
     left, right = (
-        2 * antennas[:, None] + [telescope.polarisations.index(it[side]) for it in products]
+        np.add.outer(2 * antennas, [telescope.polarisations.index(it[side]) for it in products])
         for side, antennas in enumerate((first, second))
     )
     # The correlator has v[a]·conj(v[b]) for b ≤ a. UVH5 has conj(v[1])·v[2], and a lower sideband conjugates both.
@@ -50,22 +56,28 @@ def write_uvh5(
         feeds = np.load(file).reshape(-1, instrument.channels).T
         return np.asarray(feeds[:, left].conj() * feeds[:, right])
 
-    with h5py.File(path, "w") as file:
+    shape = (len(middles) * len(first), instrument.channels, len(products))
+    with hdf5.creating(path, math.prod(shape) * np.dtype(np.complex64).itemsize) as (file, check):
         _fill(file.create_group("Header"), _header(scan, instrument, middles, products))
-        shape = (len(middles) * len(first), instrument.channels, len(products))
         data = file.create_dataset("Data/visdata", shape, np.complex64)
         flags = file.create_dataset("Data/flags", shape, bool, compression="lzf")
         weights = file.create_dataset("Data/nsamples", shape, np.float32, compression="lzf")
         for number, (sums, pairs, table) in enumerate(zip(visibilities, counts, gains, strict=False)):
-            count, values = pairs[0, index, 0], sums[:, index].astype(np.float32).view(np.complex64)[..., 0]
+            # A feed that gives nothing but zeros has measured nothing, whatever its flags say.
+            is_live = np.asarray(powers_of_feeds(sums).any(axis=1))
+            count = pairs[0, index, 0] * (is_live[left] & is_live[right])
+            values = sums[:, index].astype(np.float32).view(np.complex64)[..., 0] * (count > 0)
             values = np.where(is_swapped, values.conj(), values) * factors(table) / count.clip(min=1)
             values = np.where(
                 left == right, values.real, values.conj() if telescope.sideband == "lower" else values
             )
             weight = (factors(table) != 0) * is_used * (count / float(spectra))
+            clipped = clipped_in_sums(visibilities, counts, levels, number).T
+            is_flagged = (weight == 0) | clipped[:, left] | clipped[:, right]
             rows = slice(number * len(first), (number + 1) * len(first))
-            for dataset, array in (data, values), (flags, weight == 0), (weights, weight):
+            for dataset, array in (data, values), (flags, is_flagged), (weights, weight):
                 dataset[rows] = array[rising].swapaxes(0, 1).astype(dataset.dtype)
+            check()
 
 
 def _header(scan: Scan, instrument: Instrument, middles: list[int], products: list[str]) -> dict[str, Any]:

@@ -54,6 +54,9 @@ pub(super) struct Synced {
     /// For each file of eight bits. Earlier releases did not write it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub levels: Vec<Measured>,
+    /// Whether the Stokes parameters were turned into the sky's. Earlier releases never did that.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_converted: bool,
 }
 
 /// A digest of a file's first tokens, which shows if somebody has put other contents under its name.

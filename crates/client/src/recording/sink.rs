@@ -16,6 +16,7 @@ use crate::endpoint::{check_slice, find_output};
 use crate::{Error, Result};
 
 /// Files that are yet to be opened.
+#[expect(clippy::large_enum_variant, reason = "a recording has one")]
 pub(super) enum Target {
     Npy(PathBuf, Shape),
     Beams(FileSet),
@@ -139,6 +140,10 @@ impl Target {
             Target::Npy(path, shape) => Sink::Npy(npy::Writer::resume(path, shape)?),
             Target::Beams(file_set) => {
                 let levels = found.synced.as_ref().map_or(&[][..], |it| &it.levels);
+                // A file has one set of signs from end to end.
+                let is_as_detected =
+                    found.synced.as_ref().is_some_and(|it| it.tokens > 0 && !it.is_converted);
+                let file_set = if is_as_detected { &file_set.clone().unconverted() } else { file_set };
                 let mut writer = beam_files::Writer::open(file_set, locks, found.first, tokens, levels)?;
                 writer.trim()?;
                 Sink::Beams(writer)
@@ -149,7 +154,8 @@ impl Target {
 }
 
 fn synced_by(writer: &beam_files::Writer) -> Result<Synced> {
-    let mut synced = Synced { tokens: writer.tokens(), levels: writer.measured(), ..Synced::default() };
+    let (levels, is_converted) = (writer.measured(), writer.is_converting());
+    let mut synced = Synced { tokens: writer.tokens(), levels, is_converted, ..Synced::default() };
     if synced.tokens > 0 {
         [synced.first_spectra, synced.last_spectra] = [writer.first_spectra()?, writer.last_spectra()?]
             .map(|spectra| Some(blake3::hash(&spectra).to_hex().to_string()));

@@ -174,6 +174,9 @@ impl Request {
                 check_token(at.map_or(0, |at| at.0))
             }
             StageTable { entry, .. } => check_table(entry),
+            WithdrawTables { positions, .. } => {
+                at_most("the number of versions to withdraw", positions.len(), MAX_TABLE_VERSIONS)
+            }
             SetTable { at, .. } => check_token(at.map_or(0, |at| at.0)),
             Drain { selection: NodeSelection { nodes, hosts }, .. } => {
                 at_most("the number of nodes to drain", nodes.len() + hosts.len(), MAX_NODES)?;

@@ -233,6 +233,12 @@ pub enum Request {
     },
     /// Gives up the input that no node in service has, and has sources wait no longer for the nodes that are down.
     GiveUp,
+    /// Drops the versions of a table that begin at these positions, unless the horizon has reached them.
+    WithdrawTables {
+        run: RunId,
+        table: usize,
+        positions: Vec<Position>,
+    },
 }
 
 /// What a new incarnation of a source concludes from its recovery scan.
@@ -411,6 +417,7 @@ impl Request {
                 Request::Fill { gaps, .. } => size_of_val(gaps.as_slice()),
                 Request::Mark { note, .. } => note.len(),
                 Request::ConfirmHistory { updates, .. } => size_of_val(updates.as_slice()),
+                Request::WithdrawTables { positions, .. } => size_of_val(positions.as_slice()),
                 _ => 0,
             }
     }

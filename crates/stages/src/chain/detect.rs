@@ -95,6 +95,10 @@ impl Op for Detect {
         Ok(())
     }
 
+    fn is_detector(&self) -> bool {
+        true
+    }
+
     fn seconds(&self) -> f64 {
         self.elements as f64 * self.integrate as f64 * 1e-9
     }
@@ -222,6 +226,10 @@ impl Op for TotalPowers {
         }
         sums.fill(0);
         Ok(())
+    }
+
+    fn is_detector(&self) -> bool {
+        true
     }
 
     fn seconds(&self) -> f64 {

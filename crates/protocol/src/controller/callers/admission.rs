@@ -52,7 +52,7 @@ pub fn check_room(view: &View, request: &Request) -> Checked {
         // Expired versions make way for a new one, and plans are checked as they are made.
         StageTable { .. } | Switch(_) => Ok(()),
         // These are checked as they are committed.
-        Add(_) | Remove { .. } | GiveUp => Ok(()),
+        Add(_) | Remove { .. } | GiveUp | WithdrawTables { .. } => Ok(()),
         // Their section keeps to its own limits.
         SubscribeToHistory { .. } | ConfirmHistory { .. } | LeaveHistory { .. } => Ok(()),
         Submitting { .. } | Stop { .. } | Tune { .. } | SetTable { .. } | Drain { .. } | Forget { .. } => {

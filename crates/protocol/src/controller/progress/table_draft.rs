@@ -61,6 +61,21 @@ pub fn with_update(seen: Observed, index: usize, from: Position) -> Result<Table
     tables.fitted(seen)
 }
 
+/// The tables without the versions of one that begin at these positions, and without the copies that its heirs have.
+/// Only those beyond the horizon can go. One at the horizon may have let the version before it expire.
+pub fn without_versions(view: &View, table: usize, positions: &[Position]) -> Tables {
+    let mut tables = Tables::of(view);
+    for &at in positions.iter().filter(|&&at| at > view.marks.horizon.max(view.marks.floor)) {
+        let Some(hash) = tables.of_table(table).find(|it| it.from == Some(at)).map(|it| it.hash) else {
+            continue;
+        };
+        let heirs = tables.inheritance.heirs(table, at);
+        let is_kin = |it: &TableEntry| it.table == table || heirs.contains(&it.table);
+        tables.versions.retain(|it| (it.from, it.hash) != (Some(at), hash) || !is_kin(it));
+    }
+    tables
+}
+
 impl Tables {
     pub(super) fn of(view: &View) -> Tables {
         Tables {

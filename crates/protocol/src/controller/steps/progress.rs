@@ -10,7 +10,7 @@ use crate::controller::log::edit;
 use crate::controller::progress::eviction::is_evicting;
 use crate::controller::progress::history::{explain_lack_of_room, saved_tables};
 use crate::controller::progress::subscriptions::{Start, find_start};
-use crate::controller::progress::table_draft::{Tables, with_update};
+use crate::controller::progress::table_draft::{Tables, with_update, without_versions};
 use crate::controller::progress::tables::{
     check_is_live, is_ready_to_set, passed_tables, tables_with, too_late, unused_tables,
 };
@@ -247,6 +247,17 @@ impl Controller {
         let tables = with_update(self.observed(), index, from).inspect_err(|_| self.unstage(&[update]))?;
         self.store_tables(tables);
         Ok(Reply::TableSet { from })
+    }
+
+    pub(in crate::controller) fn withdraw_tables(
+        &mut self,
+        run: RunId,
+        table: usize,
+        positions: &[Position],
+    ) -> Outcome {
+        self.observed().current(Some(run))?;
+        self.store_tables(without_versions(self.view(), table, positions));
+        DONE
     }
 
     pub(super) fn store_tables(&mut self, Tables { versions, inheritance, intents, forgotten, .. }: Tables) {

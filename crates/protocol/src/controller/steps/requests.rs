@@ -105,6 +105,7 @@ impl Controller {
                 DONE
             }
             Request::StageTable { run, entry } => self.stage_table(run, entry),
+            Request::WithdrawTables { run, table, positions } => self.withdraw_tables(run, table, &positions),
             Request::SetTable { run, update, at } => self.set_table(run, update, at, &mut pending.since),
             Request::Drain { selection, undo: false } => {
                 let nodes = nodes_to_drain(self.observed(), &selection)?;
