@@ -567,6 +567,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [G12](G12-orders-on-starved-cores.md) | On cores that other work starves, `add` and `drain` took over 25 s | 4f966d7b, 71c5ad57 | [it_steps_back_only_for_workers_that_get_their_cores](../../crates/node/src/preparer.rs) | On a starved node, a build takes up to half of the workers' time |
 | [G14](G14-gaps-in-timed-tests.md) | Five timed tests had long gaps in one run, three of them with no switch | 61599276 | [test_only_lateness_that_the_machine_accounts_for_has_no_verdict](../../tests/test_witness.py) | A stall while the machine falls short goes unjudged |
 | [G15](G15-orders-beside-a-starved-stream.md) | On starved cores, while input flows, a `drain` or a switch could take over 25 s | 24d8d0ba | [test_privileged_a_drain_returns_on_a_starved_core](../../tests/memory/test_starved_loop.py) | That of C43 |
+| [A570](A570-calibrate-after-an-outage.md) | `calibrate` gave too large a gain to an antenna that had lost samples | with its test | [test_calibration.py](../../tests/python/test_calibration.py) | The guest does a little more |
 | [A490](A490-flux-scale-steps.md) | Each calibration that left an antenna out changed the flux scale | with its test | [test_calibration_scans.py](../../tests/night/test_calibration_scans.py) | A channel with no such feed keeps its gains |
 | [A491](A491-repair-flips-u.md) | The repair of the first antenna flipped Stokes U | with its test | [test_calibration_scans.py](../../tests/night/test_calibration_scans.py) | The reference can differ from one calibration to the next |
 | [A496](A496-outages-in-turn.md) | Outages in turn made a calibration set half of the gains to 0 | with its test | [test_calibration_scans.py](../../tests/night/test_calibration_scans.py) | After an outage, significances are up to twice too low |

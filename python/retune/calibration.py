@@ -68,7 +68,7 @@ def calibrate(
     # Check all this now, since the guest uses up its name and may take long.
     response = for_each_channel(response, guest.tables["correct.gains"].shape)
     conform(np.ones(response.shape, np.complex64), gains_token, table, stream=False)
-    in_use(leave_out, len(response))
+    is_used = in_use(leave_out, len(response))
 
     added = cluster.add(guest, name, best_effort=True)
     try:
@@ -80,7 +80,8 @@ def calibrate(
             delays.check_in_force(client, start + integrate * delays.step)
     finally:
         cluster.remove(name, discard_unread=True)
-    (gains, significance), taken = fit_band(visibilities, response, integrate, leave_out)
+    visibilities, spectra = _as_if_whole(visibilities, integrate, is_used)
+    (gains, significance), taken = fit_band(visibilities, response, spectra, leave_out)
     if (lost := np.count_nonzero(~gains.any(axis=0))) * 2 > gains.shape[1]:
         raise ValueError(
             f"the source was not detected in {lost} of {gains.shape[1]} channels, which would have no signal, so the "
@@ -88,7 +89,7 @@ def calibrate(
         )
     if taken.any():
         old = _in_force(client, table, gains_token, "calibrate again")[2]
-        gains[:, taken] = old[:, taken] * in_use(leave_out, len(gains))[:, None]
+        gains[:, taken] = old[:, taken] * is_used[:, None]
         channels = np.flatnonzero(taken).tolist()
         warnings.warn(f"channels {channels} seem to hold a transmitter, and keep their gains", stacklevel=2)
     result = Calibration((gains, cluster.set_table(table, gains)))
@@ -112,9 +113,34 @@ def _correlator(
         spectra = guest.stage("channelize", samples, **channelize)
     else:
         spectra = guest.stage("transpose", samples, axes=["antenna", "channel"])
-    voltages = guest.stage("correct", spectra)
-    guest.output("visibilities", guest.stage("correlate", voltages, integrate=integrate, every=every))
+    guest.output("visibilities", voltages := guest.stage("correct", spectra))
+    antennas = guest.tables["correct.gains"].shape[0]
+    # One more channel is 1 unless an antenna's spectrum is all zeros, so its products count the spectra that arrived.
+    greatest = guest.stage("max", guest.stage("power", voltages, type="i32"), axis="channel")
+    ones = guest.stage("cast", guest.stage("clamp", greatest, max=1), type="ci8", overflow="saturate")
+    ones = guest.stage("reshape", ones, axes=[f"antenna={antennas}", "channel=1"])
+    both = guest.stage("join", voltages, ones, axis="channel")
+    guest.output(
+        "visibilities", guest.stage("correlate", both, integrate=integrate, every=every), overwrite=True
+    )
     return guest
+
+
+def _as_if_whole(sums: Array, integrate: int, is_used: Array) -> tuple[Array, int]:
+    """The guest's sums, scaled up where spectra were missing, and the fewest spectra that any of them has."""
+    counts, (rows, columns) = sums[-1, :, 0], np.tril_indices(len(is_used))
+    # An antenna with no samples at all is dead, and gets 0.
+    is_live = is_used & (counts[rows == columns] > 0)
+    matters = is_live[rows] & is_live[columns]
+    is_short = matters & (counts < integrate / np.where(rows == columns, 2, 4))
+    if is_short.any():
+        own = rows[is_short & (rows == columns)]
+        antennas = np.unique(own if len(own) else [rows[is_short], columns[is_short]]).tolist()
+        raise ValueError(
+            f"antennas {antennas} lacked too many samples, so the gains are unchanged; calibrate again, or give "
+            "them as `leave_out`"
+        )
+    return sums[:-1] * (integrate / counts.clip(min=1))[:, None], int(counts[matters].min(initial=integrate))
 
 
 def _newest(outputs: Consumer, every: int) -> Array:

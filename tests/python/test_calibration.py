@@ -342,3 +342,15 @@ def test_a_channel_with_a_steady_transmitter_keeps_its_gains_and_is_named(bed):
         gains, _ = calibrate_on(bed, sky, integrate=1024, channels=16, taps=4)[0].result()
     assert (gains[:, 5] == 1).all()
     assert np.abs(np.delete(gains, 5, axis=1).T @ receivers).min() > 7.8
+
+
+@pytest.mark.parametrize("lost", [0.4, 0.7])
+def test_an_antenna_that_lost_samples_gets_its_true_gain_or_the_calibration_is_refused(bed, lost):
+    noise = np.random.default_rng(0).normal(0, 10, (1 << 15, 9, 2)) @ [1, 1j]
+    sky = noise[:, :1] + noise[:, 1:]
+    sky[np.arange(len(sky)) % 8192 < lost * 8192, 2] = 0
+    solving, versions = calibrate_on(bed, sky, integrate=2048, channels=16, taps=4)
+    if lost > 0.5:
+        assert "antennas [2] lacked" in str(solving.exception()) and len(versions) == 1
+    else:
+        assert np.allclose(solving.result()[0].mean(axis=1), 1, atol=0.06)
