@@ -6,7 +6,7 @@ The operator had to stripe the drives, so that one failure took every block, or 
 ## The choice
 
 Each folder has a whole store, in the format that it has alone, and [`Drives`](../crates/store/src/drives.rs) deals each batch among them. They write at the same time, and the batch ends when all have synced.
-So the state machine is unchanged, and so is what is stored.
+So the state machine sees one disk, and what is stored is unchanged.
 
 | option | verdict |
 |---|---|
@@ -25,6 +25,32 @@ What several stores had to agree on:
 - **A label on two drives,** as after a drive was away. The first that reads well is kept when the node starts.
 
 Each drive also has its own thread for reads.
+
+## The sum is not one disk
+
+At first the state machine saw only the sum of the drives' room, and the ends of all their requests together. Two independent tests found seven bugs in that, such as
+[F646](bugs/F646-copies-on-a-failed-drive-count.md), [B604](bugs/B604-a-hung-drive-stops-the-others.md) and [C603](bugs/C603-blocks-that-fit-no-drive.md).
+It still sees one disk, since that is what the simulator tests. But what it sees is now true of every drive.
+
+**Health is that of the worst drive.**
+
+| option | verdict |
+|---|---|
+| Tell the state machine each block's drive, and keep its health, scrubbing and three windows of reads for each. | Not built. Each later window or timer would have to remember that too. |
+| Scrub the drives in turn. | Not built. A good read of the next drive would still clear the blame. |
+| A thread in the shell reads and times each drive, reports the worst, and fails the reads of one that hangs. | Kept. A hung drive becomes a dead one, which already worked. |
+| Fail those reads after 2 s, when the copies stop counting. | Rejected. A disk that takes up to 7 s for a read is only slow, and its blocks would go into quarantine. |
+
+**Room is what one disk would surely have.** Say that n drives have (n - 1) L + s bytes free, and that no record is larger than L. Then the emptiest has room for a record of s bytes.
+So the sums leave (n - 1) L out, and are otherwise unchanged. With eight drives and records of 4 MiB, that is 28 MiB.
+
+| option | verdict |
+|---|---|
+| Split a record that fits no drive. | Not built. The sum would be exact. But at a start, a record that lacks a part may be torn, or have it on a drive that is away. Telling those apart needs a further sync and a new format. |
+| Leave a fixed part of each drive out. | Rejected. Blocks have no fixed largest size. |
+| Leave one largest record out for each further drive. | Kept. The stored profile cannot have another field, so its folder's text carries the count. |
+
+No sum can foresee other files on a drive. So while one is short of its allowance, the others guard their headroom themselves.
 
 ## How we know
 

@@ -586,5 +586,13 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C502](C502-replace-in-a-calibration.md) | A `replace` during a calibration hung the night | with its test | [test_accepted_scans.py](../../tests/night/test_accepted_scans.py) | None |
 | [F505](F505-moved-calibrator.md) | A calibrator whose files were moved was called not calibrated | with its test | [test_accepted_scans.py](../../tests/night/test_accepted_scans.py) | A field in `progress.json` |
 | [G16](G16-short-units-taken-for-a-hang.md) | A test took output in short units for a hang | 5cfa1071 | [test_control_frames_are_counted_under_a_plan_with_shorter_units](../../tests/switches/test_many_states.py) | None |
+| [F646](F646-copies-on-a-failed-drive-count.md) | Copies on a hung or dead drive went on counting, and `status` was all clear | with its test | [test_failed_drives.py](../../tests/storage/test_failed_drives.py) | A read of one page a second on each of several drives |
+| [B604](B604-a-hung-drive-stops-the-others.md) | One hung drive kept the last copies on a node's sound drives from being rescued | with its test | [test_failed_drives.py](../../tests/storage/test_failed_drives.py) | The sound drives' reads can wait for those 7 s |
+| [F645](F645-a-hung-drive-is-not-named.md) | `status` did not name a drive that hung | with its test | [test_failed_drives.py](../../tests/storage/test_failed_drives.py) | None |
+| [C603](C603-blocks-that-fit-no-drive.md) | A program was accepted whose blocks or snapshots fitted the sum of a node's drives, but no one drive | with its test | [test_room_on_drives.py](../../tests/storage/test_room_on_drives.py) | Each further drive counts for one block or chunk less |
+| [C642](C642-a-full-drive-stops-a-run-with-state.md) | One drive that other files had filled stopped a run with state | with its test | [test_room_on_drives.py](../../tests/storage/test_room_on_drives.py) | Beside a full drive, each other drive keeps the whole headroom free |
+| [C643](C643-a-drive-that-is-full-at-the-start.md) | A drive that was full when it was added failed every write of its node | with its test | [test_room_on_drives.py](../../tests/storage/test_room_on_drives.py) | None |
+| [F647](F647-two-folders-on-one-file-system.md) | Two folders on one file system each counted its whole size | with its test | [test_room_on_drives.py](../../tests/storage/test_room_on_drives.py) | None |
+| [C660](C660-a-rewrite-on-a-full-drive.md) | A good copy could not replace an unreadable one on a full drive | with its test | [drives.rs](../../crates/store/src/tests/drives.rs) | None |
 | [C360](C360-killed-while-a-journal-begins.md) | A node that was killed while it began a new journal could not prove its disk | 8c08ef1c | [witness.rs](../../crates/store/src/tests/witness.rs) | None |
 | [C151](C151-long-firings-on-full-disks.md) | A simulated reader kept rare outputs unconfirmed for ever, which looked like a stop on full disks | with its test | [long.rs](../../crates/sim/tests/main/long.rs) | None |

@@ -6,32 +6,19 @@ import shutil
 import time
 
 import pytest
+from drives_kit import spawn, start_nodes
 from durability_kit import allow, await_all_clear, await_state, blocks, disk_fault, kill, restart
 from testbed import Call, Reader, Shim, eventually, noise, require
-
-import retune
 
 FRAME, FRAMES, LANES = 4096, 60, 16
 TOKENS = noise(FRAMES * FRAME, LANES)
 
 
-def spawn(bed, name, drives, shim=None):
-    dirs = [word for drive in drives for word in ("--dir", bed._data / name / drive)]
-    allowance = ["--cores", "1", "--memory", "256MiB", "--disk", "128MiB"]
-    bed.spawn(name, bed.command("node", "--name", name, "--host", name, *dirs, *allowance), shim)
-
-
 def start(bed, nodes, drives="abc", shim=None):
     """Only n0 gets the shim."""
-    bed.write_files(credentials=False)
-    bed.spawn("controller", bed.command("controller", "--dir", bed._data / "controller"))
-    bed.names = [f"n{index}" for index in range(nodes)]
-    for name in bed.names:
-        spawn(bed, name, drives, shim if name == "n0" else None)
-    bed.cluster = retune.Cluster(bed.file)
-    await_state(bed, "up", *bed.names)
-    bed.cluster.submit(bed.copying(frame=FRAME, lanes=LANES), tune=False)
-    return bed.cluster
+    cluster = start_nodes(bed, nodes, drives, {"n0": {"shim": shim}})
+    cluster.submit(bed.copying(frame=FRAME, lanes=LANES), tune=False)
+    return cluster
 
 
 def has_input(bed, name, drive):

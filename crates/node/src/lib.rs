@@ -19,6 +19,7 @@ mod affinity;
 mod allowance;
 mod batcher;
 mod cores;
+mod drive_watch;
 mod meters;
 mod overhead;
 mod pool;

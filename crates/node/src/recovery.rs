@@ -26,6 +26,10 @@ pub fn recover(settings: &Settings) -> Result<Recovered, Error> {
     let (mut stores, mut founds, mut memos) = (Vec::new(), Vec::new(), Vec::new());
     for drive @ Drive { dir, .. } in &settings.drives {
         let blame = |reason| Error::Store { dir: dir.clone(), reason };
+        if settings.drives.len() > 1 {
+            // If the drive hangs, this is the last line of the log.
+            tracing::info!(dir = %dir.display(), "opening");
+        }
         let (store, found) = open_store(drive).map_err(blame)?;
         warn_of_damage(dir, &found);
         // The store has checked the labels, so another version must have written one that cannot be read.

@@ -9,7 +9,7 @@ use retune_graph::Graph;
 use retune_net::{ClusterFile, Limits};
 use retune_protocol::Footprint;
 use retune_protocol::frames::position_bytes;
-use retune_protocol::view::Profile;
+use retune_protocol::view::{Folders, Profile};
 
 use crate::Error;
 
@@ -130,12 +130,13 @@ impl Settings {
         } else {
             bound.to_string()
         };
+        let dir = std::path::absolute(self.dir()).unwrap_or(self.dir().into());
         Profile {
             name: self.name.clone(),
             address: self.advertise.clone().unwrap_or(dialled),
             host: self.host.clone(),
             pid: std::process::id(),
-            dir: std::path::absolute(self.dir()).unwrap_or(self.dir().into()).display().to_string(),
+            dir: Folders::new(&dir.to_string_lossy(), self.drives.len()),
             cores: self.cores,
             // It leaves a quarter of its memory unspoken for, which covers the intake and idle buffers.
             memory_bytes: self.memory_bytes - PROCESS_BYTES,

@@ -53,7 +53,7 @@ pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
         events,
         disk_events,
         workers: Workers::start(settings.cores, &store.reader(), &answers),
-        reads: Reads::start(store.reader(), &answers),
+        reads: Reads::start(&store, &answers),
         writer: Writer::new(store, outcomes),
         overhead: Overhead::new(settings.memory_bytes),
         settings,

@@ -8,9 +8,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::{io, thread};
 
+use retune_buffer::PAGE;
+
 use crate::payload::pages_for;
+use crate::store::Room;
 use crate::{Error, Found, Label, Reader, Record, Result, Store, Witness};
 
 /// The writing half. Every call blocks, and does on all drives what the [`Store`]'s method of that name does on one.
@@ -19,6 +24,27 @@ pub struct Drives(Vec<Drive>);
 struct Drive {
     dir: PathBuf,
     store: Store,
+    meter: Arc<DriveMeter>,
+}
+
+/// Shows other threads how the writing of one drive goes.
+#[derive(Default)]
+pub struct DriveMeter {
+    /// Counts the beginnings and the ends of calls.
+    steps: AtomicU64,
+    is_cramped: AtomicBool,
+}
+
+impl DriveMeter {
+    /// The number of the call that is under way, if one is.
+    pub fn call(&self) -> Option<u64> {
+        Some(self.steps.load(Relaxed)).filter(|steps| steps % 2 == 1)
+    }
+
+    /// Whether, at the last write, its file system had less room than was left of its allowance.
+    pub fn is_cramped(&self) -> bool {
+        self.is_cramped.load(Relaxed)
+    }
 }
 
 /// Reads records from any thread, whichever drive they are on.
@@ -42,7 +68,7 @@ impl Drives {
                     }
                 }
             }
-            drives.push(Drive { dir, store });
+            drives.push(Drive { dir, store, meter: Arc::default() });
         }
         (Drives(drives), labels.into_iter().map(|(label, (_, len))| (label, len)).collect())
     }
@@ -55,6 +81,11 @@ impl Drives {
         DrivesReader(self.0.iter().map(|drive| drive.store.reader()).collect())
     }
 
+    /// Each drive's folder and meter, in the order of their numbers.
+    pub fn meters(&self) -> impl Iterator<Item = (&Path, Arc<DriveMeter>)> {
+        self.0.iter().map(|drive| (drive.dir.as_path(), drive.meter.clone()))
+    }
+
     /// Gives each drive a [`Witness`] in `folder`. Returns the last process if it had these very drives, and each is
     /// proven to have all that it synced.
     pub fn attach_witnesses(&mut self, folder: &Path, name: &str, writer: u64) -> Result<Option<u64>> {
@@ -63,7 +94,7 @@ impl Drives {
         let dirs = BTreeSet::from_iter(others.iter().map(|drive| format!("\0{}", drive.dir.display())));
         let name = name.to_owned() + &String::from_iter(dirs);
         let mut writers = BTreeSet::new();
-        for Drive { dir, store } in &mut self.0 {
+        for Drive { dir, store, .. } in &mut self.0 {
             writers.insert(store.attach_witness(Witness::open(folder, dir, &name, writer)?));
         }
         Ok(writers.pop_first().flatten().filter(|_| writers.is_empty()))
@@ -85,17 +116,24 @@ impl Drives {
         let reader = self.reader();
         let homes = Vec::from_iter(group.iter().map(|record| reader.holder(&record.label)));
         let shares = self.deal(group, &homes);
-        let has_work = |index: usize, store: &Store| !shares[index].is_empty() || store.has_unsynced_frees();
+        let has_work = |index: usize, store: &Store| {
+            !shares[index].is_empty() || (store.has_unsynced_frees() && !store.is_blank())
+        };
         let result = self.at_once(has_work, |index, store| write(store, &shares[index]));
-        for (record, _) in group.iter().zip(homes).filter(|(_, home)| result.is_err() && home.is_none()) {
-            self.free(&record.label);
+        let homes = BTreeMap::from_iter(group.iter().map(|record| &record.label).zip(homes));
+        for (index, share) in shares.iter().enumerate() {
+            for Record { label, .. } in share.iter().filter(|record| homes[&record.label] != Some(index)) {
+                if let Some(needless) = if result.is_ok() { homes[label] } else { Some(index) } {
+                    self.0[needless].store.free(label);
+                }
+            }
         }
         result
     }
 
-    /// Shares a group evenly among the drives that have room. A label that has a home stays there.
+    /// Shares a group evenly among the drives that have room. A label that has a home stays there if it fits.
     fn deal(&self, group: &[Record], homes: &[Option<usize>]) -> Vec<Vec<Record>> {
-        let rooms = Vec::from_iter(self.0.iter().map(|drive| drive.store.room()));
+        let rooms = Vec::from_iter(self.0.iter().map(Drive::room));
         let (mut shares, mut dealt) = (vec![Vec::new(); self.count()], vec![0; self.count()]);
         let mut chosen = BTreeMap::new();
         for (record, home) in group.iter().zip(homes) {
@@ -104,6 +142,7 @@ impl Drives {
                 let free = rooms[index].free - dealt[index];
                 (if free - rooms[index].kept >= pages { dealt[index] } else { i64::MAX }, -free)
             };
+            let home = home.filter(|&home| rooms[home].free - dealt[home] >= pages);
             let best = home.or((0..self.count()).min_by_key(unfitness)).expect("there is a drive");
             let index = *chosen.entry(&record.label).or_insert(best);
             dealt[index] += pages;
@@ -120,7 +159,10 @@ impl Drives {
     ) -> Result<()> {
         let is_alone = self.count() == 1;
         let run = |(index, drive): (usize, &mut Drive)| {
-            work(index, &mut drive.store).map_err(|error| if is_alone { error } else { drive.blame(error) })
+            drive.meter.steps.fetch_add(1, Relaxed);
+            let result = work(index, &mut drive.store);
+            drive.meter.steps.fetch_add(1, Relaxed);
+            result.map_err(|error| if is_alone { error } else { drive.blame(error) })
         };
         let busy = self.0.iter_mut().enumerate().filter(|(index, drive)| has_work(*index, &drive.store));
         let errors = side_by_side(busy, run).into_iter().filter_map(Result::err);
@@ -144,11 +186,17 @@ impl Drives {
     /// It fails if any drive does. One whose file system is full passes, as long as it can sync its frees and
     /// another has room.
     pub fn probe(&mut self, bytes: usize) -> Result<()> {
-        let roomiest = (0..self.count()).max_by_key(|&index| self.0[index].store.room().free);
+        let roomiest = (0..self.count()).max_by_key(|&index| self.0[index].room().free);
         self.at_once(
             |_, _| true,
             |index, store| match store.probe(bytes) {
-                Err(Error::Full | Error::OverAllowance) if Some(index) != roomiest => store.write(&[]),
+                Err(Error::Full | Error::OverAllowance) if Some(index) != roomiest => {
+                    if store.is_blank() {
+                        Ok(())
+                    } else {
+                        store.write(&[])
+                    }
+                }
                 result => result,
             },
         )
@@ -187,8 +235,22 @@ impl Drives {
     }
 
     /// Whether that is so on every drive.
+    ///
+    /// The caller's sums count on all the allowances. If one drive cannot reach its own, they protect the headroom of
+    /// none, so the others must do that themselves.
     pub fn would_crowd_headroom(&self, bytes: usize) -> bool {
-        self.0.iter().all(|drive| drive.store.would_crowd_headroom(bytes))
+        if let [only] = &self.0[..] {
+            return only.store.would_crowd_headroom(bytes);
+        }
+        let rooms = Vec::from_iter(self.0.iter().map(Drive::room));
+        let wanted = (bytes.div_ceil(PAGE) as u64).cast_signed();
+        // If the drives are quite full, the write itself must say so.
+        let is_cramped = rooms.iter().any(|room| room.is_cramped)
+            && rooms.iter().map(|room| room.free.max(0)).sum::<i64>() >= wanted;
+        let is_crowded = |(drive, room): (&Drive, &Room)| {
+            (is_cramped && room.free - room.kept < wanted) || drive.store.would_crowd_headroom(bytes)
+        };
+        self.0.iter().zip(&rooms).all(is_crowded)
     }
 
     /// Whether any drive's file is.
@@ -202,6 +264,12 @@ impl Drives {
 }
 
 impl Drive {
+    fn room(&self) -> Room {
+        let room = self.store.room();
+        self.meter.is_cramped.store(room.is_cramped, Relaxed);
+        room
+    }
+
     /// Names the drive, so that the operator knows which to replace.
     fn blame(&self, error: Error) -> Error {
         match error {
@@ -225,6 +293,11 @@ impl DrivesReader {
 
     pub fn read(&self, label: &[u8]) -> Result<Record> {
         self.0[self.holder(label).ok_or(Error::Missing)?].read(label)
+    }
+
+    /// Fails if this drive cannot be read at all.
+    pub fn check(&self, drive: usize) -> io::Result<()> {
+        self.0[drive].check()
     }
 
     /// See [`Reader::unreadable`].

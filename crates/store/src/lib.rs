@@ -35,6 +35,7 @@ mod huge_pages;
 mod journal;
 mod lock;
 mod payload;
+mod reader;
 mod recover;
 mod retry;
 mod seal;
@@ -50,11 +51,12 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 
-pub use drives::{Drives, DrivesReader};
+pub use drives::{DriveMeter, Drives, DrivesReader};
 pub use lock::Lock;
+pub use reader::Reader;
 pub use recover::Found;
 pub use small_file::SmallFile;
-pub use store::{Reader, Store};
+pub use store::Store;
 pub use witness::Witness;
 
 pub const MAX_LABEL: usize = 128;

@@ -1,10 +1,9 @@
-//! Writing, freeing and reading records.
+//! Writing and freeing records.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::mem;
 use std::path::Path;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 
 use retune_buffer::{Buffer, PAGE};
 
@@ -15,6 +14,7 @@ use crate::headroom::Headroom;
 use crate::journal::{Entry, FIRST_EXTENT, Head, PAGES_PER_LEAF, deal};
 use crate::lock::{Lock, sync_folder};
 use crate::payload::{Paged, Place, pages_for};
+use crate::reader::Reader;
 use crate::recover::{Found, Recovered, recover};
 use crate::space::{Extent, Space, pages};
 use crate::witness::{JournalEnd, Witness};
@@ -30,9 +30,6 @@ const FREE_PER_HEADROOM: u64 = 4;
 const HEADROOM_STEPS: u64 = 64;
 /// A probe writes and reads so many pages at a time.
 const PROBE_PAGES: u64 = 256;
-/// [`Reader::unreadable`] keeps so many reads under way, of up to so many bytes each.
-const CHECK_THREADS: usize = 8;
-const CHECK_BYTES: usize = 512 << 10;
 
 /// The writing half of a store. Every call blocks.
 pub struct Store {
@@ -70,13 +67,8 @@ pub(crate) struct Room {
     pub free: i64,
     /// So many of them are headroom.
     pub kept: i64,
-}
-
-/// Reads records from any thread, while the store goes on writing.
-#[derive(Clone)]
-pub struct Reader {
-    disk: Arc<dyn Disk>,
-    places: Arc<Mutex<BTreeMap<Label, Place>>>,
+    /// Whether the file system has less than the allowance.
+    pub is_cramped: bool,
 }
 
 impl Store {
@@ -226,11 +218,17 @@ impl Store {
         !self.freed.is_empty() || self.next_leaf.is_none()
     }
 
+    /// Whether it has never had a journal, so that a restart would find nothing.
+    pub(crate) fn is_blank(&self) -> bool {
+        self.head.extents.is_empty()
+    }
+
     pub(crate) fn room(&self) -> Room {
         let disk = &self.reader.disk;
         let reach = disk.free_pages().unwrap_or(0).saturating_add(disk.rewritable_pages());
-        let in_use = self.live_pages + pages(&self.head.extents);
+        let in_use = self.live_pages + pages(&self.head.extents).max(FIRST_EXTENT.end);
         Room {
+            is_cramped: reach < self.allowed_pages,
             free: reach.min(self.allowed_pages).cast_signed() - in_use.cast_signed(),
             kept: self.headroom.unused_pages().min(self.allowed_pages).cast_signed(),
         }
@@ -536,50 +534,5 @@ impl Store {
         self.shunned.extend(extents);
         let pardoned = self.shunned.len().saturating_sub(SHUNNED);
         self.shunned.drain(..pardoned).for_each(|extent| self.space.give_back(extent));
-    }
-}
-
-impl Reader {
-    /// Reads from the disk and checks the payload. A corrupt record stays until it is freed or replaced.
-    pub fn read(&self, label: &[u8]) -> Result<Record> {
-        loop {
-            let place = self.places().get(label).cloned().ok_or(Error::Missing)?;
-            match place.read(&*self.disk) {
-                Ok(payload) => return Ok(Record { label: label.into(), payload, checksum: place.checksum }),
-                // It was freed or replaced while we read, and its pages have been used again.
-                Err(_) if self.places().get(label) != Some(&place) => {}
-                Err(error) => return Err(error),
-            }
-        }
-    }
-
-    /// Reads every record once, and returns the labels of those that fail. Call it before the store is written to.
-    ///
-    /// Nothing less shows that the records are there. A copy of the file that was made while it was in use can have
-    /// a sound journal, and any number of payloads from before or after it.
-    pub fn unreadable(&self) -> BTreeSet<Label> {
-        let places = self.places();
-        let mut in_order = Vec::from_iter(places.iter());
-        in_order.sort_by_key(|(_, place)| place.extents.first().map(|extent| extent.start));
-        let next = AtomicUsize::new(0);
-        let check = || {
-            let mut scratch = Buffer::new(CHECK_BYTES);
-            std::iter::from_fn(|| in_order.get(next.fetch_add(1, Ordering::Relaxed)))
-                .filter(|(_, place)| !place.is_readable(&*self.disk, &mut scratch))
-                .map(|&(label, _)| label.clone())
-                .collect::<Vec<_>>()
-        };
-        std::thread::scope(|scope| {
-            let threads = [(); CHECK_THREADS].map(|()| scope.spawn(check));
-            threads.into_iter().flat_map(|thread| thread.join().expect("a check panicked")).collect()
-        })
-    }
-
-    pub(crate) fn holds(&self, label: &[u8]) -> bool {
-        self.places().contains_key(label)
-    }
-
-    fn places(&self) -> MutexGuard<'_, BTreeMap<Label, Place>> {
-        self.places.lock().expect("the index is consistent")
     }
 }

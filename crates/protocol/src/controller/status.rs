@@ -106,7 +106,7 @@ impl Controller {
         NodeStatus {
             name: member.profile.name.clone(),
             pid: member.profile.pid,
-            dir: member.profile.dir.clone(),
+            dir: member.profile.dir.first().into(),
             state: state.into(),
             address: member.profile.address.clone(),
             host: member.profile.host.clone(),

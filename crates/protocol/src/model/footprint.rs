@@ -43,6 +43,12 @@ impl Footprint {
         bytes.saturating_mul(SNAPSHOTS_HELD)
     }
 
+    /// The most disk that one chunk of a snapshot takes.
+    pub(crate) fn of_largest_chunk(self, graph: &Graph) -> u64 {
+        let chunks = snapshot_chunks(graph, graph.largest_carry()).into_iter();
+        chunks.map(|name| self.on_disk(graph.bytes(&name))).max().unwrap_or(0)
+    }
+
     /// The larger of the two in every respect.
     pub fn max(self, other: Footprint) -> Footprint {
         Footprint {

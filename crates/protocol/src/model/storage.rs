@@ -50,6 +50,8 @@ pub(crate) struct StorageNeeds {
     pub frame_bytes: u64,
     /// A block that replaces another needs room beside it for a moment.
     pub largest_block: u64,
+    /// That, or a chunk of a table or a snapshot, if that is larger. It is zero unless some node has several drives.
+    largest_record: u64,
 }
 
 /// Why the nodes cannot hold as much input as a program needs at once.
@@ -140,6 +142,12 @@ impl StorageNeeds {
             }
         }
         let tables = view.tables.iter().filter(|entry| !entry.expired);
+        let largest_record = if view.roster.0.iter().any(|member| member.profile.dir.count() > 1) {
+            let chunks = tables.clone().map(|entry| footprint.on_disk(entry.bytes.min(TABLE_CHUNK)));
+            chunks.fold(largest_block.max(footprint.of_largest_chunk(graph)), u64::max)
+        } else {
+            0
+        };
         let tables: f64 = tables.map(|entry| table_bytes(footprint, entry) as f64).sum();
         StorageNeeds {
             disk_per_position: disk,
@@ -150,7 +158,16 @@ impl StorageNeeds {
             rare,
             frame_bytes,
             largest_block,
+            largest_record,
         }
+    }
+
+    /// The size of one disk that would be as good as all the node's drives.
+    ///
+    /// A block lies whole on one drive, so each drive but one may be left with too little for another. With that much
+    /// left out, a block for which the sum has room fits on the emptiest drive.
+    pub fn disk_of(&self, node: &Profile) -> u64 {
+        node.disk_bytes.saturating_sub(self.largest_record.saturating_mul(node.dir.count() as u64 - 1))
     }
 
     /// How many positions of input the nodes can hold twice over, and still restore the copies of any one of them.
@@ -171,13 +188,13 @@ impl StorageNeeds {
         let left = total - shares.iter().take(2).sum::<f64>().max(total * MIN_RESERVE);
         let windows = nodes.clone().map(|(profile, share)| {
             let held = (2.0 * f64::from(share) / left).min(1.0 / (1.0 - MIN_RESERVE));
-            let on_disk = self.on_disk(profile.disk_bytes as f64 * DISK_SHARE) / held;
+            let on_disk = self.on_disk(self.disk_of(profile) as f64 * DISK_SHARE) / held;
             (on_disk + saved).min(self.in_memory(profile) / held) as u64
         });
         let apart = |room: &dyn Fn(&Profile) -> f64| {
             rooms(serving.clone(), room).despite_a_loss(HostRooms::outside_the_largest) * (1.0 - MIN_RESERVE)
         };
-        let on_disk = apart(&|profile| self.on_disk(profile.disk_bytes as f64 * DISK_SHARE)) + saved;
+        let on_disk = apart(&|profile| self.on_disk(self.disk_of(profile) as f64 * DISK_SHARE)) + saved;
         windows.min().unwrap_or(0).min(on_disk.min(apart(&|profile| self.in_memory(profile))) as u64)
     }
 
@@ -188,7 +205,8 @@ impl StorageNeeds {
 
     /// How many bytes of input `nodes` can hold twice, with nothing to spare for a loss.
     pub fn bytes_that_fit<'a>(&self, nodes: impl Iterator<Item = &'a Profile>) -> f64 {
-        rooms(nodes, |profile| (profile.disk_bytes as f64 * DISK_SHARE - self.fixed_disk).max(0.0)).at_best()
+        rooms(nodes, |profile| (self.disk_of(profile) as f64 * DISK_SHARE - self.fixed_disk).max(0.0))
+            .at_best()
     }
 
     /// How many positions of unpacked input take so many bytes.
@@ -200,7 +218,7 @@ impl StorageNeeds {
     pub fn is_filled(&self, node: &Profile, stored_bytes: u64) -> bool {
         // It takes a block only if that leaves room to replace one.
         let with_a_block = stored_bytes as f64 + 2.0 * self.largest_block as f64;
-        let (disk, snapshots) = (node.disk_bytes as f64, self.fixed_disk - self.table_disk);
+        let (disk, snapshots) = (self.disk_of(node) as f64, self.fixed_disk - self.table_disk);
         with_a_block + snapshots > disk * DISK_SHARE
     }
 
@@ -254,7 +272,7 @@ impl StorageNeeds {
 
     /// How large a share of `positions` a node can take. One that has room for them all needs no whole frames beside them.
     fn room(&self, positions: f64, profile: &Profile) -> f64 {
-        let disk_bytes = profile.disk_bytes as f64 * DISK_SHARE - self.bytes(0.0);
+        let disk_bytes = self.disk_of(profile) as f64 * DISK_SHARE - self.bytes(0.0);
         let beside_frames = self.on_disk(disk_bytes - WHOLE_FRAMES * self.frame_bytes as f64);
         if self.on_disk(disk_bytes) >= positions { beside_frames.max(positions) } else { beside_frames }
     }
@@ -302,6 +320,7 @@ mod tests {
             rare: 0.0,
             frame_bytes: 0,
             largest_block: 0,
+            largest_record: 0,
         };
         let (profile, total) = (Profile { disk_bytes: 1 << 30, ..Profile::default() }, (nodes << 30) as f64);
         let all = std::iter::repeat_n(&profile, nodes);

@@ -88,6 +88,8 @@ pub enum Event {
     FileChecked {
         is_deleted: bool,
     },
+    /// What is now the worst that is wrong with one of the node's several drives.
+    DrivesChecked(Option<DriveFault>),
     /// The store has found its journal damaged, and has written a new one.
     JournalDamaged,
     Read(Label, Result<Bytes, ReadError>),
@@ -107,6 +109,26 @@ pub enum Event {
         elapsed: Duration,
         processor: Duration,
     },
+}
+
+/// The ends of requests show only how a node's drives do together, since the sound ones go on ending theirs.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct DriveFault {
+    pub ailment: Ailment,
+    pub dir: String,
+}
+
+/// From the least to the worst.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Ailment {
+    /// Its file system has less room than is left of its allowance.
+    Cramped,
+    /// One write has been under way for so long.
+    Writing(Duration),
+    /// One read has been under way for so long.
+    Reading(Duration),
+    /// It gives this error for pages that it must have.
+    Unreadable(String),
 }
 
 /// Why a block could not be written.

@@ -278,7 +278,7 @@ fn check_profile(profile: &Profile) -> Checked {
     at_most("the overhead of a block", overhead, MAX_BLOCK_OVERHEAD_BYTES)?;
     check_node_name(name)?;
     at_most("the length of a host's name", host.len(), MAX_NAME_BYTES)?;
-    at_most("the length of a node's address or folder", address.len().max(dir.len()), MAX_TEXT_BYTES)?;
+    at_most("the length of a node's address or folder", address.len().max(dir.text_bytes()), MAX_TEXT_BYTES)?;
     at_most("the number of a node's cores", *cores as u64, MAX_CORES)?;
     at_most("a node's memory or disk", *memory_bytes.max(disk_bytes), MAX_COUNT)
 }

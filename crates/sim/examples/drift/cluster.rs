@@ -86,7 +86,7 @@ impl<'a> Cluster<'a> {
                 host: if allowed.sources_beside_nodes { format!("host{}", who.number) } else { "one".into() },
                 name,
                 pid: 0,
-                dir: String::new(),
+                dir: Default::default(),
                 cores: 1,
                 memory_bytes: allowed.memory.0,
                 disk_bytes: allowed.disk.0,

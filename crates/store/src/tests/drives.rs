@@ -187,3 +187,43 @@ fn only_the_same_drives_in_their_last_state_prove_anything() {
     assert_eq!(run(&["a"], 6), Some(5));
     assert_eq!(run(&["a", "b"], 7), None);
 }
+
+#[test]
+fn a_drive_that_is_full_from_the_start_is_passed_over() {
+    let (disks, group) = (disks(2), records(0..4, 50_000));
+    disks[0].state().full_from = Some(0);
+    let (mut drives, _) = open(&disks);
+    drives.set_memo(b"memo");
+    drives.write(&group).unwrap();
+    drives.probe(4096).unwrap();
+    assert_eq!(Vec::from_iter(open(&disks).1.into_values()), group);
+}
+
+#[test]
+fn beside_a_full_drive_the_other_keeps_its_headroom() {
+    let disks = disks(2);
+    let (mut drives, _) = open(&disks);
+    drives.write(&[]).unwrap();
+    disks[0].state().full_from = Some(64);
+    drives.keep_headroom(400_000, |label| label == record(99, 1, 99).label);
+    for next in 0.. {
+        if drives.would_crowd_headroom(50_000) {
+            assert!(next > 20, "{next}");
+            break;
+        }
+        drives.write(&records(next..next + 1, 50_000)).unwrap();
+    }
+    drives.write(&records(99..100, 400_000)).unwrap();
+}
+
+#[test]
+fn a_record_is_written_again_elsewhere_if_its_drive_has_no_room() {
+    let (disks, large) = (disks(2), records(0..1, 1 << 20));
+    let (mut drives, _) = open(&disks);
+    drives.write(&large).unwrap();
+    let home = holders(&drives, &large)[0].unwrap();
+    drives.write(&large).unwrap();
+    assert_eq!(holders(&drives, &large), [Some(1 - home)]);
+    drives.write(&[]).unwrap();
+    assert_eq!([home, 1 - home].map(|drive| open(&disks[drive..=drive]).1.len()), [0, 1]);
+}

@@ -50,11 +50,12 @@ pub fn check_backlog(seen: Observed, amended: &Graph, from: Position) -> Result<
     let (roster, run) = (&seen.view().roster, seen.running());
     // No snapshot has both the guest's state and that of a stage which ends by its start, such as one that it mends.
     let amended = &amended.with_retirement(Position(from.0.saturating_add(1)));
+    let needs = StorageNeeds::new(amended, seen.view(), None, Unopened::OneSource);
     let is_crowded = |&node: &_| {
         let profile = &roster[node].profile;
         let [old, new] = [&*run.graph, amended].map(|graph| profile.footprint.of_snapshots(graph));
         let stored = seen.report(node).map_or(0, |report| report.stored_bytes);
-        new > old && stored.saturating_add(new) > profile.disk_bytes
+        new > old && stored.saturating_add(new) > needs.disk_of(profile)
     };
     let stored = (seen.newest_frame(run) + 1) * run.graph.frame;
     let roomy = roster.serving().filter(|node| !is_crowded(node));

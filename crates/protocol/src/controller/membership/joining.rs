@@ -37,7 +37,7 @@ pub fn judge_join(
     // A process that has just locked the same folder has outlived the old one. But two machines may give the
     // same host and path, so one that has been displaced must not take the name back in that way.
     let is_rival = |old: &Member| {
-        (&old.profile.host, &old.profile.dir) != (&profile.host, &profile.dir)
+        (&old.profile.host, old.profile.dir.first()) != (&profile.host, profile.dir.first())
             || (old.boot != boot && !is_fresh)
     };
     if is_taken && old.as_ref().is_some_and(is_rival) {

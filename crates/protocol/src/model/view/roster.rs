@@ -19,11 +19,37 @@ pub struct Profile {
     /// Nodes on one host fail together, so they are not made partners if it can be helped.
     pub host: String,
     pub pid: u32,
-    pub dir: String,
+    pub dir: Folders,
     pub cores: usize,
     pub memory_bytes: u64,
+    /// Of all its drives together.
     pub disk_bytes: u64,
     pub footprint: Footprint,
+}
+
+/// A node's first folder, and how many it has.
+///
+/// The roster stores one text, so each further folder adds a NUL, which no path can have.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Folders(String);
+
+impl Folders {
+    pub fn new(first: &str, count: usize) -> Folders {
+        Folders(first.to_owned() + &"\0".repeat(count.saturating_sub(1)))
+    }
+
+    pub fn first(&self) -> &str {
+        self.0.trim_end_matches('\0')
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        1 + self.0.len() - self.first().len()
+    }
+
+    pub(crate) fn text_bytes(&self) -> usize {
+        self.0.len()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -207,5 +207,5 @@ impl Compute {
 fn disk_for_blocks(storage: &Storage) -> Option<u64> {
     let blocks = storage.blocks();
     let is_sound = storage.disk().trouble().is_none() && blocks.quarantine().is_empty();
-    is_sound.then(|| blocks.disk_bytes() + storage.headroom().snapshot_bytes)
+    is_sound.then(|| blocks.disk_bytes() + storage.headroom().snapshot_bytes + storage.stranded_bytes())
 }

@@ -5,18 +5,21 @@
 //! long, the disk has *failed*, and the controller takes the node out of service until the spell is over.
 //!
 //! A failed read only calls for a probe, since one rotten block does not make a bad disk.
+//!
+//! A node with several drives is as well as the worst of them. The shell watches each, and says which that is.
 
 use std::time::Duration;
 
 use crate::Time;
 use crate::machine::ms;
+use crate::node::{Ailment, DriveFault};
 use crate::settings::DISK_TIMEOUT;
 use crate::wire::report::DiskCondition;
 
 /// A disk in trouble is given no snapshots, so a used-up allowance might otherwise never show that it has room again.
 const FAILURE_MEMORY: Duration = ms(5000);
 /// A disk has failed once its trouble has lasted this long. A busy one ends a request far more often.
-const FAILED_AFTER: Duration = ms(7000);
+pub const FAILED_AFTER: Duration = ms(7000);
 const PROBE_INTERVAL: Duration = ms(250);
 /// A spell ends this long after its last failure. That is longer than a node waits to try a table's chunk again.
 const MIN_PROBATION: Duration = ms(3000);
@@ -35,6 +38,7 @@ pub(in crate::node) struct DiskHealth {
     write_error: Option<(String, Time)>,
     has_read_failed: bool,
     is_file_deleted: bool,
+    worst_drive: Option<DriveFault>,
     /// Since when requests of each kind have been under way, and none has ended. A probe counts as a write.
     writing_since: Option<Time>,
     reading_since: Option<Time>,
@@ -73,6 +77,9 @@ impl DiskHealth {
         self.clock += now.saturating_sub(self.last_tick.replace(now).unwrap_or(now) + lull);
         if let Some((since, why)) = self.hang(FAILED_AFTER) {
             self.fail(since, why, 0);
+        }
+        if let Some(why) = self.unreadable_drive() {
+            self.fail(self.clock, why, 0);
         }
         let is_wanted = self.probe.is_wanted || self.spell.is_some();
         if !is_wanted || self.probe.is_running || self.clock < self.probe.next {
@@ -115,7 +122,7 @@ impl DiskHealth {
     pub fn probed(&mut self, outcome: Result<(), String>) {
         (self.probe.is_running, self.probe.next) = (false, self.clock + PROBE_INTERVAL);
         self.writing_since = None;
-        if let Err(why) = outcome {
+        if let Some(why) = outcome.err().or(self.unreadable_drive()) {
             return self.fail(self.clock, why, 0);
         }
         let (None, Some(spell)) = (self.hang(DISK_TIMEOUT), &mut self.spell) else { return };
@@ -154,7 +161,31 @@ impl DiskHealth {
     /// Whether reads hang, or fail on a disk that passes no probe.
     fn is_out_of_reach(&self) -> bool {
         let fails_probes = self.spell.as_ref().is_some_and(|spell| !spell.is_passing);
-        (self.has_read_failed && fails_probes) || self.waited(self.reading_since) > DISK_TIMEOUT
+        (self.has_read_failed && fails_probes)
+            || self.read_wait() > DISK_TIMEOUT
+            || self.unreadable_drive().is_some()
+    }
+
+    pub fn drives_checked(&mut self, worst: Option<DriveFault>) {
+        self.worst_drive = worst;
+    }
+
+    /// The words for it, if there is one.
+    fn unreadable_drive(&self) -> Option<String> {
+        match &self.worst_drive {
+            Some(DriveFault { ailment: Ailment::Unreadable(why), dir }) => Some(format!("{dir}: {why}")),
+            _ => None,
+        }
+    }
+
+    /// The longest that the node, or any one of its drives, has ended no read.
+    fn read_wait(&self) -> Duration {
+        match self.worst_drive {
+            Some(DriveFault { ailment: Ailment::Reading(wait), .. }) => {
+                wait.max(self.waited(self.reading_since))
+            }
+            _ => self.waited(self.reading_since),
+        }
     }
 
     pub fn file_checked(&mut self, is_deleted: bool) {
@@ -171,7 +202,14 @@ impl DiskHealth {
         let failed = self.spell.as_ref().filter(|spell| spell.has_lasted() || self.has_read_failed);
         let refused = self.write_error.clone().filter(|&(_, when)| self.clock < when + FAILURE_MEMORY);
         let hung = self.hang(DISK_TIMEOUT).map(|(_, why)| why);
-        refused.map(|(why, _)| why).or(hung).or(failed.map(|spell| spell.why.clone()))
+        let why = self.unreadable_drive().or(refused.map(|(why, _)| why));
+        let why = why.or(hung).or(failed.map(|spell| spell.why.clone()))?;
+        Some(match &self.worst_drive {
+            Some(DriveFault { ailment: Ailment::Cramped, dir }) => {
+                format!("{why} (the file system of {dir} has less room than its --disk)")
+            }
+            _ => why,
+        })
     }
 
     fn waited(&self, since: Option<Time>) -> Duration {
@@ -180,9 +218,18 @@ impl DiskHealth {
 
     /// Since when no request of some kind has ended, if that is longer than `timeout`, and the words for it.
     fn hang(&self, timeout: Duration) -> Option<(Time, String)> {
-        let kinds = [(self.writing_since, "write"), (self.reading_since, "read")];
-        let (since, kind) = kinds.into_iter().find(|&(since, _)| self.waited(since) > timeout)?;
-        Some((since?, format!("no {kind} has ended for {} s", self.waited(since).as_secs())))
+        let kinds = [(self.waited(self.writing_since), "write"), (self.read_wait(), "read")];
+        let (wait, kind) = kinds.into_iter().find(|&(wait, _)| wait > timeout)?;
+        let drive = match &self.worst_drive {
+            Some(DriveFault { ailment: Ailment::Writing(_) | Ailment::Reading(_), dir }) => {
+                format!("{dir}: ")
+            }
+            _ => String::new(),
+        };
+        Some((
+            self.clock.saturating_sub(wait),
+            format!("{drive}no {kind} has ended for {} s", wait.as_secs()),
+        ))
     }
 
     fn fail(&mut self, since: Time, why: String, bytes: usize) {
@@ -270,6 +317,24 @@ mod tests {
         rig.disk.read_ended(true);
         rig.run(3500, SOUND);
         assert_eq!(rig.disk.condition(), DiskCondition::Sound);
+    }
+
+    #[test]
+    fn good_reads_and_probes_do_not_hide_a_bad_drive() {
+        for ailment in [Ailment::Reading(ms(8000)), Ailment::Unreadable("no".into())] {
+            let mut rig = Rig::default();
+            rig.run(10_000, SOUND);
+            rig.disk.drives_checked(Some(DriveFault { ailment, dir: "/b".into() }));
+            for _ in 0..8 {
+                rig.disk.read_ended(true);
+                assert!(!rig.disk.holds_copies() && rig.disk.trouble().unwrap().starts_with("/b: no"));
+                rig.run(1000, SOUND);
+            }
+            assert!(matches!(rig.disk.condition(), DiskCondition::Failed { is_readable: false, .. }));
+            rig.disk.drives_checked(None);
+            rig.run(3500, SOUND);
+            assert!(rig.disk.holds_copies() && rig.disk.condition() == DiskCondition::Sound);
+        }
     }
 
     #[test]

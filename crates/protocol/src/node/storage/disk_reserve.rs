@@ -51,6 +51,8 @@ pub struct Headroom {
 pub(super) struct DiskReserve {
     footprint: Footprint,
     disk_bytes: u64,
+    /// What the drives have beside that.
+    stranded_bytes: u64,
     /// The most that snapshots take.
     snapshot_bytes: u64,
     largest_block: u64,
@@ -65,15 +67,17 @@ pub(super) struct DiskReserve {
 impl DiskReserve {
     /// Call again when the graph, its plans, the tables, the sources or the roster have changed.
     pub fn new(profile: &Profile, view: &View, run: &ResolvedRun) -> DiskReserve {
-        let (graph, &Profile { disk_bytes, footprint, .. }) = (&run.graph, profile);
+        let (graph, footprint) = (&run.graph, profile.footprint);
         let near_frames = least_frames(graph, run.longest_span());
         let needs = StorageNeeds::new(graph, view, None, Unopened::OneSource);
+        let disk_bytes = needs.disk_of(profile);
         let nodes = view.roster.serving().map(|node| &view.roster[node].profile);
         let spare_bytes = needs.largest_block.saturating_add(disk_bytes / STORE_DIVISOR);
         let share = needs.share(near_frames.saturating_mul(graph.frame), profile, nodes);
         DiskReserve {
             footprint,
             disk_bytes,
+            stranded_bytes: profile.disk_bytes - disk_bytes,
             snapshot_bytes: footprint.of_snapshots(graph),
             largest_block: needs.largest_block,
             spare_bytes,
@@ -136,6 +140,10 @@ impl DiskReserve {
     pub fn is_full(&self, block_index: &BlockIndex) -> bool {
         let total = block_index.disk_bytes().saturating_add(self.largest_block);
         self.free_bytes(block_index, total) < Some(self.spare_bytes)
+    }
+
+    pub fn stranded_bytes(&self) -> u64 {
+        self.stranded_bytes
     }
 
     pub fn headroom(&self) -> Headroom {

@@ -46,6 +46,7 @@ use retune_compiler::NodeId;
 pub(super) use self::block_index::BlockIndex;
 use self::copying::CalmOffers;
 use self::disk_health::DiskHealth;
+pub use self::disk_health::FAILED_AFTER;
 use self::disk_reserve::DiskReserve;
 pub use self::disk_reserve::Headroom;
 pub use self::excess_replicas::RELEASE_TIMEOUT;
@@ -66,7 +67,7 @@ use self::sightings::Sightings;
 use self::slow_start::SlowStart;
 use self::writers::{DeferredOffers, Write};
 use super::send_budget::SendBudget;
-use super::{Context, Effect, ReadError};
+use super::{Context, DriveFault, Effect, ReadError};
 use crate::agent::Agent;
 use crate::model::block::{Item, Key, Label, Refusal, SourceId};
 use crate::model::frames::largest_block_bytes;
@@ -185,6 +186,11 @@ impl Storage {
 
     pub fn headroom(&self) -> Headroom {
         self.disk_reserve.headroom()
+    }
+
+    /// The part of the drives that whole blocks may leave unused.
+    pub fn stranded_bytes(&self) -> u64 {
+        self.disk_reserve.stranded_bytes()
     }
 
     pub fn near_end(&self, agent: &Agent) -> u64 {
@@ -416,6 +422,10 @@ impl Storage {
 
     pub fn file_checked(&mut self, is_deleted: bool) {
         self.disk.file_checked(is_deleted);
+    }
+
+    pub fn drives_checked(&mut self, fault: Option<DriveFault>) {
+        self.disk.drives_checked(fault);
     }
 
     pub fn disk_probed(&mut self, outcome: Result<(), String>) {

@@ -180,7 +180,11 @@ fn a_process_that_has_been_displaced_does_not_take_its_name_back_from_a_live_one
 fn a_full_roster_frees_the_numbers_of_forgotten_nodes_that_are_in_no_doubt() {
     let mut cluster = Cluster::new(4);
     let join = |cluster: &mut Cluster, number: u64| {
-        let profile = Profile { name: format!("n{number}"), dir: "d".repeat(4000), ..Profile::default() };
+        let profile = Profile {
+            name: format!("n{number}"),
+            dir: crate::view::Folders::new(&"d".repeat(4000), 1),
+            ..Profile::default()
+        };
         cluster.join(number, profile, 1);
         cluster.0.view().roster.find(&format!("n{number}"))
     };
