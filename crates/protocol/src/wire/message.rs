@@ -346,7 +346,7 @@ pub enum Message {
         secret: Secret,
         to: NodeId,
     },
-    /// The receipt for that copy, which both holders then know of, or the node that has refused it.
+    /// The receipt for that copy, which both holders then know of, or else the node that will not get it this way.
     Relayed {
         label: Label,
         receipt: Result<SignedReceipt, NodeId>,

@@ -196,7 +196,8 @@ impl Copies {
         }
     }
 
-    /// `via` has passed a block on. It has the receipt, or else names the node that has refused the block.
+    /// `via` has passed a block on. It has the receipt, or else names the node that has refused the block, or to which
+    /// it will not send it after all.
     pub fn relayed(
         &mut self,
         agent: &mut Agent,
@@ -206,10 +207,7 @@ impl Copies {
     ) {
         let Key::Input { frame, .. } = label.key else { return };
         let to = outcome.map_or_else(|node| node, |signed| signed.receipt.holder.node);
-        match outcome {
-            Ok(receipt) => self.stored(agent, to, label, receipt),
-            Err(_) => self.lanes.answered(agent.now, to, frame, 0, false),
-        }
+        outcome.into_iter().for_each(|receipt| self.stored(agent, to, label, receipt));
         let Some(block) = find(&mut self.blocks, label) else { return };
         let [Some(first), Some(second)] = [via, to].map(|node| block.index_of(|it| it.node == node)) else {
             return;
@@ -220,6 +218,7 @@ impl Copies {
                 block.copies[second].partner = Some(theirs.receipt);
             }
             (_, Err(_)) if block.copies[second].is_relay() => {
+                self.lanes.answered(agent.now, to, frame, 0, false);
                 block.dispatch(agent, &mut self.lanes, second, false)
             }
             _ => {}
@@ -420,7 +419,7 @@ impl Copies {
         let block = self.blocks.get_mut(&frame).expect("only blocks that wait are reviewed");
         for index in 0..block.copies.len() {
             let copy @ Copy { node, asked, .. } = block.copies[index];
-            let verdict = self.lanes.judge(agent, node, asked);
+            let verdict = self.lanes.judge(agent, (!copy.is_relay()).then_some(node), asked);
             // A ping would queue behind the same blocks.
             if !copy.is_under_way() || (verdict == Verdict::Queued && !copy.is_local) {
                 continue;

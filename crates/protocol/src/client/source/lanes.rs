@@ -163,13 +163,14 @@ impl Lanes {
         Duration::from_secs_f64(self.answer_time.get().unwrap_or(0.0))
     }
 
-    /// Judges a copy that `node` was `asked` for then.
-    pub fn judge(&self, agent: &Agent, node: NodeId, asked: Time) -> Verdict {
+    /// Judges a copy that `node` was `asked` for then. `None` is for a relay: it waits in a third node's queues, so what
+    /// its destination stores meanwhile says nothing of it.
+    pub fn judge(&self, agent: &Agent, node: Option<NodeId>, asked: Time) -> Verdict {
         let (now, timeout) = (agent.now, self.lateness.timeout());
         let is_moving = || {
             self.answered.is_some_and(|it| now < it + STUCK_TIMEOUT) || agent.peers.is_any_transferring(now)
         };
-        let stored = self.lanes.get(&node).and_then(|lane| lane.stored).unwrap_or_default();
+        let stored = node.and_then(|node| self.lanes.get(&node)?.stored).unwrap_or_default();
         if self.passed < asked && is_moving() {
             Verdict::Queued
         } else if now >= asked.max(stored) + STUCK_TIMEOUT + timeout.max(2 * self.usual()) {
@@ -219,7 +220,7 @@ mod tests {
                 lanes.note_crossing(ms(now), ms(now - answer));
             }
             agent.now = ms(until);
-            lanes.judge(&agent, NODE, ms(1000))
+            lanes.judge(&agent, Some(NODE), ms(1000))
         })
     }
 
@@ -229,6 +230,16 @@ mod tests {
         assert_eq!(verdicts(50, [1040, 1190, 1200]), [Queued, OnTime, Overdue]);
         assert_eq!(verdicts(50, [1200, 1840, 1850]), [Overdue, Overdue, Stalled]);
         assert_eq!(verdicts(3000, [3990, 6990, 7000]), [Queued, OnTime, Overdue]);
+    }
+
+    #[test]
+    fn a_relay_is_given_up_although_its_destination_stores_later_blocks() {
+        let (mut lanes, mut agent) = (Lanes::default(), Agent::new(build, 0));
+        agent.now = ms(2000);
+        lanes.note_crossing(agent.now, ms(1950));
+        lanes.answered(agent.now, NODE, 9, 10, true);
+        let verdicts = [Some(NODE), None].map(|node| lanes.judge(&agent, node, ms(1000)));
+        assert_eq!(verdicts, [Verdict::Overdue, Verdict::Stalled]);
     }
 
     #[test]

@@ -5,6 +5,9 @@
 //! A *move* is a calm copy of a block that has two already, as in a drain. Moves come last, keep no queue on a link,
 //! and take a part of it at most.
 //! Only a [relay](super::relays) goes unasked, as the source's own copy would have.
+//!
+//! Output waits for a relay, so it goes first, on the disk and on the link. Repair looks again at any copy that is dropped
+//! here, but a source does not, so every relay that is dropped is listed for its source to be told.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,6 +21,7 @@ use crate::estimate::SLACK;
 use crate::machine::ms;
 use crate::model::block::{Holder, Key, Label};
 use crate::node::send_budget::SendBudget;
+use crate::settings::FETCHES_IN_FLIGHT;
 use crate::token_bucket::TokenBucket;
 use crate::{Link, Message, Time};
 
@@ -45,6 +49,7 @@ pub(super) struct CopySender {
     moves: Pace,
     transfers: BTreeMap<Key, Transfer>,
     bandwidth: TokenBucket,
+    dropped_relays: Vec<(Key, NodeId)>,
 }
 
 /// Why a block is copied, the most pressing first.
@@ -78,7 +83,8 @@ fn window_bytes(label: Label) -> usize {
 impl Default for CopySender {
     fn default() -> CopySender {
         let bandwidth = TokenBucket::new(BYTES_PER_SECOND, BURST);
-        CopySender { queued: BTreeMap::new(), moves: Pace::default(), transfers: BTreeMap::new(), bandwidth }
+        let (queued, moves, transfers, dropped_relays) = Default::default();
+        CopySender { queued, moves, transfers, bandwidth, dropped_relays }
     }
 }
 
@@ -104,15 +110,32 @@ impl CopySender {
                 .any(|&need| self.queued.contains_key(&(need, key)))
     }
 
-    /// The copy of `key` has been stored or refused.
-    pub fn answered(&mut self, now: Time, key: Key) {
-        if self.transfers.remove(&key).is_some_and(|transfer| transfer.need == Need::Move) {
+    /// `node` has stored or refused a block. That says nothing of a copy to another node, or of a longer block.
+    pub fn answered(&mut self, now: Time, node: NodeId, label: Label) {
+        let is_answered = |_: &Key, it: &mut Transfer| it.to == node && !it.label.supersedes(&label);
+        let answered = self.transfers.extract_if(label.key..=label.key, is_answered).next();
+        if answered.is_some_and(|(_, transfer)| transfer.need == Need::Move) {
             self.moves.note_end(now);
         }
     }
 
     pub fn lost(&mut self, node: NodeId) {
-        self.transfers.retain(|_, transfer| transfer.to != node);
+        self.drop_transfers(|transfer| transfer.to == node);
+    }
+
+    fn drop_transfers(&mut self, is_meant: impl Fn(&Transfer) -> bool) -> Vec<Transfer> {
+        let dropped = Vec::from_iter(self.transfers.extract_if(.., |_, it| is_meant(it)).map(|(_, it)| it));
+        dropped.iter().for_each(|it| self.note_dropped(it.need, it.label.key, it.to));
+        dropped
+    }
+
+    fn note_dropped(&mut self, need: Need, key: Key, to: NodeId) {
+        self.dropped_relays.extend((need == Need::Relay).then_some((key, to)));
+    }
+
+    /// The relays that will not be made after all, each with where it was to go.
+    pub fn take_dropped_relays(&mut self) -> Vec<(Key, NodeId)> {
+        std::mem::take(&mut self.dropped_relays)
     }
 
     pub fn granted(&mut self, agent: &mut Agent, node: NodeId, label: Label) {
@@ -126,15 +149,18 @@ impl CopySender {
     }
 
     /// Gives up the overdue copies, and those that are queued behind them, so that they hold up no others.
+    /// Repair can be overdue for its own length, so that costs no relay.
     pub fn expire(&mut self, agent: &mut Agent) {
         let now = agent.now;
         let mut late = Vec::new();
-        for (_, Transfer { label, to, .. }) in self.transfers.extract_if(.., |_, it| now >= it.deadline) {
+        for Transfer { label, to, need, .. } in self.drop_transfers(|it| now >= it.deadline) {
             agent.send(Link::Node(to), Message::WithdrawCopy { label });
-            late.extend(Some(to).filter(|to| !late.contains(to)));
+            late.extend(Some((need == Need::Relay, to)).filter(|it| !late.contains(it)));
         }
         if !late.is_empty() {
-            self.queued.retain(|_, to| !late.contains(to));
+            let behind =
+                self.queued.extract_if(.., |&(need, _), to| late.contains(&(need == Need::Relay, *to)));
+            Vec::from_iter(behind).into_iter().for_each(|((need, key), to)| self.note_dropped(need, key, to));
         }
     }
 
@@ -161,6 +187,7 @@ impl CopySender {
             self.queued.remove(&(need, key));
             let is_due = need_repair(key) && !self.transfers.contains_key(&key);
             let Some(item) = block_index.held.get(&key).map(|held| held.item).filter(|_| is_due) else {
+                self.note_dropped(need, key, to);
                 continue;
             };
             let (label, deadline) = (item.label, agent.now + COPY_TIMEOUT);
@@ -188,17 +215,40 @@ impl CopySender {
         unsent: &mut SendBudget,
         me: Holder,
     ) {
-        for (&key, transfer) in self.transfers.iter_mut().filter(|(_, it)| it.step == Step::Granted) {
+        self.send_granted(agent, block_index, unsent, me, true);
+        self.send_granted(agent, block_index, unsent, me, false);
+    }
+
+    /// Sends the relays or the others. A relay that is in memory waits for no read, and the disk is given a few of the
+    /// rest at once. Repair has it read one block at a time.
+    fn send_granted(
+        &mut self,
+        agent: &mut Agent,
+        block_index: &mut BlockIndex,
+        unsent: &mut SendBudget,
+        me: Holder,
+        are_relays: bool,
+    ) {
+        let is_due = |it: &Transfer| it.step == Step::Granted && (it.need == Need::Relay) == are_relays;
+        let mut reading_bytes = 0;
+        for (&key, transfer) in self.transfers.iter_mut().filter(|(_, it)| is_due(it)) {
             let (link, label) = (Link::Node(transfer.to), transfer.label);
             let Some(item) = block_index.held.get(&key).map(|held| held.item).filter(|it| it.label == label)
             else {
                 transfer.deadline = agent.now;
                 continue;
             };
-            if !unsent.has_room(link) {
+            if !unsent.has_room(link) || (reading_bytes >= WINDOW_BYTES && !block_index.is_cached(key)) {
                 continue;
             }
-            let Some(body) = block_index.body(key) else { return };
+            let body = match block_index.body(key) {
+                Some(body) => body,
+                None if are_relays => {
+                    reading_bytes += label.len.max(WINDOW_BYTES / FETCHES_IN_FLIGHT);
+                    continue;
+                }
+                None => return,
+            };
             transfer.step = Step::Sent;
             agent.send_with(link, Message::Put(item), unsent.charge(link, body));
             // The receiver would otherwise count its copy as the only one, until it hears from us again.
@@ -270,6 +320,7 @@ mod tests {
     use super::*;
     use crate::model::block::Item;
     use crate::model::view::RunId;
+    use crate::node::Effect;
     use crate::{Incarnation, Net, ViewVersion, fixture};
 
     fn label(frame: u64, source: usize, bytes: &[u8]) -> Label {
@@ -306,6 +357,72 @@ mod tests {
         assert_eq!(copy(Time::ZERO, &labels[98..99], 2, 1), 1);
         assert_eq!(copy(COPY_TIMEOUT, &labels[..98], 1, 98), 5);
         assert_eq!(copy(2 * COPY_TIMEOUT, &labels[99..], 2, 1), 2);
+    }
+
+    /// A sender with ten blocks, of which only the last is in memory.
+    struct Holding(CopySender, Agent, BlockIndex);
+
+    impl Holding {
+        fn new() -> Holding {
+            let (mut agent, mut block_index) = (Agent::new(fixture::build, 0), BlockIndex::default());
+            agent.resolved.view = fixture::view();
+            for label in (0..10).map(block) {
+                block_index.put(Item { label, replicated: 0 }, "samples!".into(), None).unwrap();
+                block_index.written(label, true, ViewVersion(1));
+            }
+            block_index.uncache_frames(0..9);
+            Holding(CopySender::default(), agent, block_index)
+        }
+
+        /// Every offer is granted. Returns the blocks that have been sent.
+        fn send(&mut self) -> Vec<Label> {
+            let Holding(sender, agent, block_index) = self;
+            sender.offer(agent, block_index, |_| true);
+            (0..10).for_each(|frame| sender.granted(agent, NodeId(1), block(frame)));
+            let me = Holder { node: NodeId(0), since: ViewVersion(1) };
+            sender.send(agent, block_index, &mut SendBudget::new(128 << 20), me);
+            let sent = agent.out.drain(..).filter_map(|net| match net {
+                Net::Send { message: Message::Put(item), .. } => Some(item.label),
+                _ => None,
+            });
+            sent.collect()
+        }
+    }
+
+    fn block(frame: u64) -> Label {
+        label(frame, 0, b"samples!")
+    }
+
+    #[test]
+    fn a_relay_waits_for_no_read_of_an_older_block() {
+        let mut it = Holding::new();
+        (0..3).for_each(|frame| it.0.queue(block(frame).key, NodeId(1), true));
+        (3..10).for_each(|frame| it.0.queue_relay(block(frame).key, NodeId(1)));
+        assert_eq!(it.send(), [block(9)]);
+        let reads = it.2.out.iter().filter_map(|it| if let Effect::Read(it) = it { Some(*it) } else { None });
+        assert_eq!(Vec::from_iter(reads), [3, 4, 5, 6, 0].map(block));
+    }
+
+    #[test]
+    fn every_relay_that_is_dropped_is_listed_and_overdue_repair_drops_none() {
+        let (mut it, relay) = (Holding::new(), |frame| (block(frame).key, NodeId(1)));
+        it.0.queue(block(0).key, NodeId(1), true);
+        it.send();
+        it.0.queue_relay(block(1).key, NodeId(1));
+        it.1.now = COPY_TIMEOUT;
+        it.0.expire(&mut it.1);
+        assert!(it.0.contains(block(1).key) && it.0.take_dropped_relays().is_empty());
+
+        it.send();
+        it.0.queue_relay(block(2).key, NodeId(1));
+        it.1.now = 2 * COPY_TIMEOUT;
+        it.0.expire(&mut it.1);
+        it.0.queue_relay(block(3).key, NodeId(1));
+        it.send();
+        it.0.lost(NodeId(1));
+        it.0.queue_relay(block(10).key, NodeId(1));
+        it.send();
+        assert_eq!(it.0.take_dropped_relays(), [1, 2, 3, 10].map(relay));
     }
 
     #[test]

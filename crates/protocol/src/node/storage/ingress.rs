@@ -262,7 +262,7 @@ impl Storage {
             return;
         }
         self.repair.expect(cx.agent.now, label.key);
-        self.send_relay(label.key);
+        self.send_relay(label);
         if !held.is_head {
             self.excess_replicas.suspect(&cx.agent, label.key);
         }

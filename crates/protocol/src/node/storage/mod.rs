@@ -450,10 +450,13 @@ impl Storage {
         }
     }
 
-    /// Sends as many of the copies that repair has queued as their links have room for.
+    /// Sends as many of the queued copies as their links have room for, and tells sources of the relays that were dropped.
     pub fn send_copies(&mut self, cx: &mut Context) {
         if let Some(receipt) = cx.receipt() {
             self.repair.copy(&mut cx.agent, &mut self.block_index, &mut self.copies, receipt.holder);
+        }
+        for (key, to) in self.repair.sender.take_dropped_relays() {
+            self.give_up_relay(cx, key, to);
         }
     }
 

@@ -7,6 +7,7 @@ use retune_compiler::NodeId;
 
 use super::Storage;
 use super::excess_replicas::Request;
+use super::relays::Uptake;
 use crate::model::block::{Holder, Item, Key, Label, Receipt, Refusal};
 use crate::model::frames::block_name;
 use crate::node::Context;
@@ -72,7 +73,7 @@ impl Storage {
 
     /// A copy that we sent has been stored.
     pub(super) fn stored(&mut self, cx: &mut Context, node: NodeId, label: Label, receipt: SignedReceipt) {
-        self.repair.sender.answered(cx.agent.now, label.key);
+        self.repair.sender.answered(cx.agent.now, node, label);
         let (from, theirs) = (Link::Node(node), receipt.receipt);
         if !self.end_relay(cx, node, label, receipt)
             && self.believes(cx, from, theirs)
@@ -84,35 +85,41 @@ impl Storage {
     }
 
     pub(super) fn refused(&mut self, cx: &mut Context, node: NodeId, label: Label) {
+        self.repair.sender.answered(cx.agent.now, node, label);
         self.repair.refused(cx.agent.now, node, label.key);
-        self.relay_refused(cx, node, label);
+        if self.relays.destination(label).is_some() {
+            self.give_up_relay(cx, label.key, node);
+        }
     }
 
     /// A source may have only its own blocks relayed, once to each of their runners, and only while they lack a second copy.
-    pub(super) fn relay(&mut self, cx: &Context, from: Link, label: Label, secret: Secret, to: NodeId) {
+    pub(super) fn relay(&mut self, cx: &mut Context, from: Link, label: Label, secret: Secret, to: NodeId) {
         let Key::Input { frame, .. } = label.key else { return };
-        let item = self.block_index.latest(label.key);
-        if item.is_some_and(|item| item.label == label && item.replicated < label.len)
+        // If we have refused the block, its source knows, and asks again when it sends that again.
+        let Some(item) = self.block_index.latest(label.key).filter(|item| item.label == label) else {
+            return;
+        };
+        let may_relay = item.replicated < label.len
             && self.is_opener(cx, label, secret)
             && Some(to) != cx.agent.me
-            && cx.agent.resolved.runners(frame).contains(&to)
-            && self.relays.begin(label.key, from, to)
-            && self.block_index.holds(label)
-        {
-            self.send_relay(label.key);
+            && cx.agent.resolved.runners(frame).contains(&to);
+        match may_relay.then(|| self.relays.begin(label, from, to)) {
+            Some(Uptake::New) if self.block_index.holds(label) => self.send_relay(label),
+            Some(Uptake::New | Uptake::UnderWay) => {}
+            Some(Uptake::Spent) | None => cx.agent.send(from, Message::Relayed { label, receipt: Err(to) }),
         }
     }
 
     /// Passes a block that is synced on, if its source has asked for that.
-    pub(super) fn send_relay(&mut self, key: Key) {
-        if let Some(to) = self.relays.destination(key) {
-            self.repair.sender.queue_relay(key, to);
+    pub(super) fn send_relay(&mut self, label: Label) {
+        if let Some(to) = self.relays.destination(label) {
+            self.repair.sender.queue_relay(label.key, to);
         }
     }
 
     /// `node` has stored a copy that we sent. Returns whether that was a relay of this very block, which is then settled.
     fn end_relay(&mut self, cx: &mut Context, node: NodeId, label: Label, theirs: SignedReceipt) -> bool {
-        let Some(source) = self.relays.end(label.key) else { return false };
+        let Some(source) = self.relays.end(label) else { return false };
         cx.agent.send(source, Message::Relayed { label, receipt: Ok(theirs) });
         let Some(ours) = cx.receipt().filter(|_| self.block_index.holds(label)) else { return false };
         let receipts = [self.receipt_key.sign(label, ours), theirs];
@@ -122,9 +129,9 @@ impl Storage {
     }
 
     /// The source then offers the block itself.
-    fn relay_refused(&self, cx: &mut Context, node: NodeId, label: Label) {
-        if let Some(source) = self.relays.asker(label.key, node) {
-            cx.agent.send(source, Message::Relayed { label, receipt: Err(node) });
+    pub(super) fn give_up_relay(&mut self, cx: &mut Context, key: Key, to: NodeId) {
+        if let Some((label, source)) = self.relays.give_up(key, to) {
+            cx.agent.send(source, Message::Relayed { label, receipt: Err(to) });
         }
     }
 

@@ -283,7 +283,6 @@ impl Repair {
     }
 
     pub fn refused(&mut self, now: Time, node: NodeId, key: Key) {
-        self.sender.answered(now, key);
         self.last_refusals.insert(node, now);
         if let Some(oldest) = frame(key).into_iter().chain(self.backoff.reason(node).copied()).min() {
             self.backoff.begin(node, now + REFUSAL_TIMEOUT, oldest);
