@@ -191,7 +191,8 @@ class Cluster:
     ) -> None:
         """Sends whichever slices of an input the cluster places on this host, until all have ended.
 
-        A slice moves here when its supplier elsewhere stays late or has gone.
+        A slice moves here when its supplier elsewhere stays late or has gone. An exception ends only its own slice, which
+        is then placed anew. It is raised if this supplier has no other slice, and is logged if it has.
 
         Args:
             samples: Takes a slice, such as `{"antenna": range(4, 8)}`, and a position. It returns some tokens from

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import logging
 import threading
 import traceback
 from collections.abc import Callable
@@ -11,7 +12,7 @@ from datetime import timedelta
 from numpy.typing import ArrayLike
 
 from retune import _native
-from retune.errors import SliceTaken
+from retune.errors import ClusterError, SliceTaken
 from retune.streams import Source
 
 Part = dict[str, range]
@@ -24,38 +25,58 @@ POLL_INTERVAL = timedelta(seconds=0.1)
 
 
 def supply(name: str, supplier: _native.Supplier, client: _native.Client, samples: Samples) -> None:
-    """Sends each slice from a thread of its own, until all have ended or one raises."""
+    """Sends each slice from a thread of its own, until all have ended, or an exception has left it with none."""
+    log = logging.getLogger("retune")
     failures: list[BaseException] = []
-    threads: list[threading.Thread] = []
-    is_over = threading.Event()
+    threads: set[threading.Thread] = set()
+    is_over, lock = threading.Event(), threading.Lock()
 
-    def send(part: Part, source: Source) -> None:
+    def send(part: Part, native: _native.Source) -> None:
+        source = Source(name, native, client)
         try:
-            with suppress(SliceTaken):
-                while not is_over.is_set():
-                    tokens = samples(part, source.position)
-                    if tokens is None:
-                        return source.close()
-                    source.send(tokens)
-        except BaseException as failure:
+            while not is_over.is_set():
+                tokens = samples(part, source.position)
+                if tokens is None:
+                    return source.close()
+                source.send(tokens)
+        except ClusterError as refusal:
+            if not native.will_pass():
+                raise
+            if not isinstance(refusal, SliceTaken):
+                log.warning("stopped sending %s of `%s`: %s", part, name, refusal)
+
+    def attend(part: Part, given: list[_native.Source]) -> None:
+        failure = None
+        try:
+            send(part, given.pop())
+        except BaseException as raised:
             # Its traceback would keep the source open, and no other supplier would be given the slice.
-            traceback.clear_frames(failure.__traceback__)
-            del source
-            failures.append(failure)
+            traceback.clear_frames(raised.__traceback__)
+            failure = raised
+        with lock:
+            threads.remove(threading.current_thread())
+            if isinstance(failure, Exception) and threads:
+                log.error("cannot send %s of `%s`; the other slices go on", part, name, exc_info=failure)
+            elif failure is not None:
+                failures.append(failure)
 
     def take_slice() -> None:
         if given := supplier.next(POLL_INTERVAL):
             part = {axis: range(*ends) for axis, ends in given[0].items()}
-            source = Source(name, given[1], client)
-            threads.append(threading.Thread(target=send, args=(part, source), daemon=True))
-            threads[-1].start()
+            thread = threading.Thread(target=attend, args=(part, [given[1]]), daemon=True)
+            with lock:
+                threads.add(thread)
+            thread.start()
+        if refusal := supplier.take_refusal():
+            log.warning("cannot take over a slice of `%s` yet: %s", name, refusal)
 
     try:
         with suppress(StopIteration):
             while not failures:
-                threads[:] = filter(threading.Thread.is_alive, threads)
                 take_slice()
-        for thread in threads if not failures else []:
+        with lock:
+            last = [] if failures else list(threads)
+        for thread in last:
             thread.join()
     finally:
         is_over.set()

@@ -145,6 +145,11 @@ impl Source {
         self.receipts.acknowledged()
     }
 
+    /// Whether it has failed, and one that is opened anew may get on.
+    fn will_pass(&self) -> bool {
+        self.receipts.failure_so_far().is_some_and(|error| error.will_pass())
+    }
+
     fn strays(&self) -> Vec<(u64, u64)> {
         self.strays.clone()
     }

@@ -36,6 +36,10 @@ impl Supplier {
         Ok(Some((part.collect(), Source::new(source))))
     }
 
+    fn take_refusal(&self) -> Option<String> {
+        self.0.blocking_lock().as_ref()?.take_refusal()
+    }
+
     /// Ends the offer, even if a traceback keeps this object alive.
     fn withdraw(&self) {
         self.0.blocking_lock().take();

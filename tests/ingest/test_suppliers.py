@@ -1,8 +1,6 @@
 """The cluster has each slice sent by a supplier that keeps up, and the stream stays exact through every move."""
 
-import queue
 import time
-from contextlib import suppress
 
 import pytest
 from testbed import Call, Reader, comes_within, noise
@@ -16,48 +14,92 @@ SAMPLES = noise(FRAME * FRAMES_A_SECOND * 120, LANES)
 class Digitisers:
     """Gives every supplier the same samples, by the clock, until `end`."""
 
-    def __init__(self, bed):
-        self.bed, self.began, self.end = bed, time.monotonic(), len(SAMPLES)
-        # Who last asked for the first slice, who is slow, and what the next to ask is to raise.
-        self.sender, self.slow, self.fault = None, None, queue.SimpleQueue()
+    def __init__(self, bed, tokens=SAMPLES, frames_a_second=FRAMES_A_SECOND):
+        self.bed, self.tokens, self.rate = bed, tokens, frames_a_second
+        self.began, self.end = time.monotonic(), len(tokens)
+        # Who last asked for the first slice, who is slow, and what a host calls with each slice that it asks for.
+        self.sender, self.slow, self.faults = None, None, {}
 
     def supply(self, host, first):
         def samples(part, position):
             if part["lane"].start == 0:
                 self.sender = host
-                with suppress(queue.Empty):
-                    raise self.fault.get_nowait()
-            due = self.began + (position // FRAME + 1) / FRAMES_A_SECOND
-            time.sleep(max(due - time.monotonic(), 3 / FRAMES_A_SECOND if host == self.slow else 0))
-            return SAMPLES[position:][:FRAME, part["lane"]] if position < self.end else None
+            self.faults.get(host, id)(part)
+            due = self.began + (position // FRAME + 1) / self.rate
+            time.sleep(max(due - time.monotonic(), 3 / self.rate if host == self.slow else 0))
+            return self.tokens[position:][:FRAME, part["lane"]] if position < self.end else None
 
         cluster = retune.Cluster(self.bed.folder / "feed.toml")
         return Call(cluster.supply, "x", samples, first=[{"lane": it} for it in first], host=host)
 
     def end_soon(self):
-        self.end = int((time.monotonic() - self.began + 1) * FRAMES_A_SECOND) * FRAME
+        self.end = int((time.monotonic() - self.began + 1) * self.rate) * FRAME
+
+
+def cable_out(part):
+    raise OSError("the cable is out")
+
+
+def start_stream(bed, firsts, tokens=SAMPLES, **pace):
+    cluster = bed.start(4, credentials=True)
+    cluster.submit(bed.copying(FRAME, tokens.shape[1]), tune=False)
+    reader, digitisers = Reader(cluster, expected=tokens), Digitisers(bed, tokens, **pace)
+    calls = [digitisers.supply(f"n{index}", first) for index, first in enumerate(firsts)]
+    comes_within(lambda: reader.tokens > 0, 20)
+    return reader, digitisers, calls
 
 
 def test_a_slice_leaves_a_slow_supplier_and_then_a_broken_one(bed):
-    cluster = bed.start(4, credentials=True)
-    cluster.submit(bed.copying(FRAME, LANES), tune=False)
-    reader, digitisers = Reader(cluster, expected=SAMPLES), Digitisers(bed)
-    firsts = [[range(2)], [range(2, 4)], [range(4, 6)], []]
-    calls = [digitisers.supply(f"n{index}", first) for index, first in enumerate(firsts)]
-    comes_within(lambda: reader.tokens > 0, 20)
+    reader, digitisers, calls = start_stream(bed, [[range(2)], [range(2, 4)], [range(4, 6)], []])
+    cluster = bed.cluster
 
     digitisers.slow = slow = digitisers.sender
     comes_within(lambda: digitisers.sender != slow and cluster.status()["run"]["moved_slices"] > 0, 30)
     digitisers.slow = None
     comes_within(lambda: "supplied from" in bed.run("status").stdout, 20)
 
-    digitisers.fault.put(OSError("the cable is out"))
+    digitisers.faults[digitisers.sender] = cable_out
     comes_within(lambda: any(call.error for call in calls), 30)
     digitisers.end_soon()
     bed.assert_gets(reader, digitisers.end, 60)
     assert all(call.ends_within(30) for call in calls)
     assert [str(call.error) for call in calls if call.error] == ["the cable is out"]
     assert reader.tokens == digitisers.end
+
+
+def test_a_blocked_supplier_is_relieved_although_none_is_idle(bed):
+    reader, digitisers, calls = start_stream(bed, [[range(2)], [range(2, 4)], [range(4, 6)]])
+    blocked = []
+    digitisers.faults[digitisers.sender] = lambda part: blocked.append(part) or bed.closing.wait()
+    comes_within(lambda: blocked, 20)
+    digitisers.end_soon()
+    bed.assert_gets(reader, digitisers.end, 90)
+    assert not any(call.error for call in calls)
+
+
+def test_the_last_supplier_takes_more_slices_than_it_could_name(bed):
+    firsts = [[range(lane, lane + 1) for lane in lanes] for lanes in (range(33), range(33, 66))]
+    reader, digitisers, (broken, last) = start_stream(bed, firsts, noise(FRAME * 400, 66), frames_a_second=2)
+    digitisers.faults["n0"] = cable_out
+    comes_within(lambda: broken.error, 30)
+
+    def sent():
+        return [len(it["sources"]) for it in bed.cluster.status()["run"]["suppliers"]]
+
+    comes_within(lambda: last.error or 66 in sent(), 30)
+    assert not last.error
+    digitisers.end_soon()
+    bed.assert_gets(reader, digitisers.end, 90)
+
+
+def test_a_slice_that_no_supplier_can_get_ends_none_that_has_others(bed, caplog):
+    reader, digitisers, (call,) = start_stream(bed, [[range(2), range(2, 6)]])
+    digitisers.faults["n0"] = lambda part: part["lane"].start == 0 and cable_out(part)
+    comes_within(lambda: call.error or caplog.text.count("the other slices go on") >= 2, 30)
+    assert not call.error and "the cable is out" in caplog.text
+    digitisers.faults.clear()
+    digitisers.end_soon()
+    bed.assert_gets(reader, digitisers.end, 90)
 
 
 def test_an_offer_that_does_not_fit_is_refused(bed):

@@ -150,6 +150,16 @@ impl Error {
         matches!(self, Error::Failed(Failure::Fenced | Failure::HandedOver { .. }))
     }
 
+    /// Whether a source that is opened anew may get on. Such an error must not end a process that is meant to stay, such as a
+    /// gateway or a supplier: it is logged, and the source is opened again.
+    pub fn will_pass(&self) -> bool {
+        match self {
+            Error::Failed(failure) => failure.will_pass(),
+            // The others are found by the client itself, in its arguments or its files.
+            error => matches!(error, Error::Unreachable { .. } | Error::OutcomeUnknown(_)),
+        }
+    }
+
     pub(crate) fn gap(end: u64, start: u64) -> Error {
         Error::Invalid(format!("the input has {end} tokens, so starting at {start} would leave a gap"))
     }

@@ -47,6 +47,11 @@ impl Receipts {
         self.0.look(StateMachine::end_of_turn)
     }
 
+    /// Why the source can no longer go on, if it cannot.
+    pub fn failure_so_far(&self) -> Option<Error> {
+        self.0.look(|source| sound(source).err())
+    }
+
     /// Waits until the source can no longer go on, and says why.
     pub async fn failure(&self) -> Error {
         let Err(error) = self.0.until(|source| sound(source).map(|_| None::<Infallible>)).await;

@@ -1,11 +1,13 @@
 //! Feeding whichever slices of an input the cluster asks for.
 
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
 
 use retune_graph::{Graph, Rectangle, Slice};
 use retune_protocol::frames::input_shape;
+use retune_protocol::limits::MAX_SUPPLIERS;
 use retune_protocol::request::{Reply, Request};
-use retune_protocol::supply::{Order, REPORT_INTERVAL, SupplierReply, SupplierReport, Takeover};
+use retune_protocol::supply::{Order, OrderId, REPORT_INTERVAL, SupplierReply, SupplierReport, Takeover};
 use retune_protocol::view::RunId;
 use retune_protocol::{Packing, Source as StateMachine};
 use tokio::sync::mpsc;
@@ -15,7 +17,10 @@ use crate::client::unexpected;
 use crate::driver::Driver;
 use crate::endpoint::check_slice;
 use crate::record::SliceId;
-use crate::{Client, Error, Failure, Result, Source, SourceOptions, find_input};
+use crate::{Client, Error, Result, Source, SourceOptions, find_input};
+
+/// An order that was refused stands, and is tried again after this long. Each try is a commit and a scan.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default)]
 pub struct SupplierOptions {
@@ -49,7 +54,7 @@ pub struct SupplierOptions {
 /// let mut supplier = Supplier::open(&client, "antennas", options).await?;
 /// while let Some(source) = supplier.next().await? {
 ///     tokio::spawn(async move {
-///         if let Err(error) = send(source).await && !error.is_slice_taken() {
+///         if let Err(error) = send(source).await && !error.will_pass() {
 ///             eprintln!("{error}");
 ///         }
 ///     });
@@ -58,9 +63,13 @@ pub struct SupplierOptions {
 /// ```
 pub struct Supplier {
     sources: mpsc::Receiver<Result<Source>>,
+    refusal: Refusal,
     /// Dropping it ends the reports.
     _reporter: JoinSet<()>,
 }
+
+/// Why a slice last could not be opened.
+type Refusal = Arc<Mutex<Option<String>>>;
 
 /// Reports to the leader, and opens the slices that it names.
 struct Reporter {
@@ -71,8 +80,9 @@ struct Reporter {
     report: SupplierReport,
     standby: Option<Arc<Driver<StateMachine>>>,
     duties: Vec<Duty>,
-    /// Each says whether it got its slice.
-    openings: JoinSet<bool>,
+    /// Each says whether it got its slice. It fails if that was refused for good.
+    openings: JoinSet<Result<bool>>,
+    refusal: Refusal,
     sources: mpsc::Sender<Result<Source>>,
 }
 
@@ -107,7 +117,7 @@ impl Supplier {
             is_ready: false,
         };
         client.until_loaded(run).await?;
-        let (sender, sources) = mpsc::channel(1);
+        let ((sender, sources), refusal) = (mpsc::channel(1), Refusal::default());
         let mut reporter = Reporter {
             client: client.for_run(run),
             run,
@@ -117,12 +127,16 @@ impl Supplier {
             standby: None,
             duties: Vec::new(),
             openings: JoinSet::new(),
+            refusal: refusal.clone(),
             sources: sender,
         };
         let reply = reporter.exchange().await?;
+        if reply.is_turned_away {
+            return Err(Error::Rejected(format!("the run has {MAX_SUPPLIERS} suppliers already")));
+        }
         let mut task = JoinSet::new();
         task.spawn(reporter.run(reply));
-        Ok(Supplier { sources, _reporter: task })
+        Ok(Supplier { sources, refusal, _reporter: task })
     }
 
     /// Waits for the next slice to send. `None` once all within reach have been closed. It may be cancelled.
@@ -130,8 +144,16 @@ impl Supplier {
     /// Send [`Source::part`] from [`Source::position`] on, while you go on calling this, since a supplier may have
     /// several slices at once. When a slice moves on, its source fails with an error that [`Error::is_slice_taken`].
     /// The slice of a source that is dropped goes to another supplier, or comes back here.
+    ///
+    /// A slice that cannot be opened is logged, and tried again. This fails for that only if the refusal will not
+    /// [pass](Error::will_pass), and the slice is one that this supplier was to begin, or it has no other.
     pub async fn next(&mut self) -> Result<Option<Source>> {
         self.sources.recv().await.transpose()
+    }
+
+    /// The last refusal that has been logged since the last call, for a caller that keeps a log of its own.
+    pub fn take_refusal(&self) -> Option<String> {
+        self.refusal.lock().expect("nothing panics with it").take()
     }
 }
 
@@ -142,22 +164,29 @@ impl Reporter {
             if self.standby.is_none() {
                 self.standby = Some(self.new_standby());
             }
-            // A success is reported at once. A failure is not, since its order would come again.
-            let success = async {
-                while let Some(outcome) = self.openings.join_next().await {
-                    if outcome.is_ok_and(|is_open| is_open) {
-                        return;
-                    }
-                }
-                std::future::pending().await
+            let refusal = tokio::time::timeout(REPORT_INTERVAL, self.next_opening()).await;
+            let next = match refusal {
+                Ok(Err(error)) => Err(error),
+                _ => self.exchange().await,
             };
-            _ = tokio::time::timeout(REPORT_INTERVAL, success).await;
-            reply = match self.exchange().await {
-                Err(Error::Unreachable { .. } | Error::OutcomeUnknown(_)) => SupplierReply::default(),
+            reply = match next {
+                Err(error) if error.will_pass() => SupplierReply::default(),
                 Err(error) => return self.sources.send(Err(error)).await.unwrap_or_default(),
                 Ok(reply) => reply,
             };
         }
+    }
+
+    /// Waits for a slice to open, which is then reported at once, or for a refusal that ends this supplier.
+    async fn next_opening(&mut self) -> Result<()> {
+        while let Some(outcome) = self.openings.join_next().await {
+            match outcome {
+                Ok(Ok(true)) => return Ok(()),
+                Ok(Err(error)) if !self.duties.iter().any(Duty::is_open) => return Err(error),
+                _ => {}
+            }
+        }
+        std::future::pending().await
     }
 
     async fn exchange(&mut self) -> Result<SupplierReply> {
@@ -194,30 +223,37 @@ impl Reporter {
         driver.act(|source| source.assign(&order, self.options.packing_of(&self.graph, &slice)));
         let (client, graph, options) = (self.client.clone(), self.graph.clone(), self.options.clone());
         let (source, sources, takeover) = (Arc::downgrade(&driver), self.sources.clone(), order.takeover);
+        let (is_first, refusal) = (order.id == OrderId::FIRST, self.refusal.clone());
         let opening = self.openings.spawn(async move {
             let open = async {
                 let mut source = client.finish_opening(driver, graph, slice, &options).await?;
                 source.check_as_flags(&client).await.map(|()| source)
             };
             match open.await {
+                Ok(source) => Ok(sources.send(Ok(source)).await.is_ok()),
                 // The leader sees that the order came to nothing, and gives another.
-                Err(error) if takeover == Takeover::AtEdge || is_passing(&error) => {
+                Err(error) if takeover == Takeover::AtEdge || error.is_slice_taken() => {
                     tracing::info!(%error, "did not get a slice");
-                    false
+                    Ok(false)
+                }
+                Err(error) if is_first && !error.will_pass() => {
+                    _ = sources.send(Err(error)).await;
+                    Ok(false)
                 }
                 Err(error) => {
-                    _ = sources.send(Err(error)).await;
-                    false
+                    tracing::warn!(%error, "cannot open a slice");
+                    *refusal.lock().expect("nothing panics with it") = Some(error.to_string());
+                    tokio::time::sleep(RETRY_DELAY).await;
+                    if error.will_pass() { Ok(false) } else { Err(error) }
                 }
-                Ok(source) => sources.send(Ok(source)).await.is_ok(),
             }
         });
         self.duties.push(Duty { order, source, opening });
     }
 }
 
-fn is_passing(error: &Error) -> bool {
-    error.is_slice_taken()
-        || error.is_outcome_unknown()
-        || matches!(error, Error::Unreachable { .. } | Error::Failed(Failure::Absent))
+impl Duty {
+    fn is_open(&self) -> bool {
+        self.opening.is_finished() && self.source.strong_count() > 0
+    }
 }

@@ -61,6 +61,28 @@ pub enum Failure {
     Refused(String),
 }
 
+impl Failure {
+    /// Whether a client that is opened anew may get on. There is no default, so that each new failure has to say.
+    pub fn will_pass(&self) -> bool {
+        use Failure::*;
+        match self {
+            Fenced | HandedOver { .. } | Absent | OutcomeUnknown => true,
+            Rejected(refusal) => refusal.will_pass(),
+            NoRun
+            | Stopped
+            | Halted(_)
+            | GuestEnded(_)
+            | Filled { .. }
+            | Different { .. }
+            | Released { .. }
+            | Lost { .. }
+            | Ended { .. }
+            | OtherVersion(_)
+            | Refused(_) => false,
+        }
+    }
+}
+
 /// A client fails in the same way whether it learns of the cause from a reply or from its view.
 impl From<RequestError> for Failure {
     fn from(error: RequestError) -> Failure {

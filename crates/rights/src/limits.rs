@@ -105,9 +105,11 @@ pub const MAX_HANDOVER_BYTES: usize = 8 * MIB;
 /// The gateways whose last report a controller keeps, and how many others of its slice each is told of.
 pub const MAX_GATEWAYS: usize = 2048;
 pub const MAX_GATEWAY_PEERS: usize = 16;
-/// The suppliers of a run, and the entries in each list of a supplier's report.
+/// The suppliers of a run, and the slices that each may name as its reach, and as its first.
 pub const MAX_SUPPLIERS: usize = 2048;
-pub const MAX_SUPPLIED_SLICES: usize = 64;
+pub const MAX_OFFERED_SLICES: usize = 64;
+/// The slices that a supplier sends. It may be the last that is left, so this is more than fit in [`MAX_SOURCES_BYTES`].
+pub const MAX_SUPPLIED_SLICES: usize = MAX_SOURCES_BYTES / 32;
 /// The counts in a gateway's report, and the name of each.
 pub const MAX_GATEWAY_COUNTS: usize = 64;
 pub const MAX_COUNT_NAME_BYTES: usize = 32;

@@ -55,7 +55,7 @@ impl Sender<'_> {
             outcome = sender.send_and_close(&mut handle) => outcome,
         };
         match outcome {
-            Err(error) if error.downcast_ref().is_some_and(retune_client::Error::is_slice_taken) => Ok(()),
+            Err(error) if error.downcast_ref().is_some_and(retune_client::Error::will_pass) => Ok(()),
             outcome => outcome,
         }
     }

@@ -48,6 +48,15 @@ pub enum RequestError {
 }
 
 impl RequestError {
+    /// Whether the same request may be granted later. There is no default, so that each new refusal has to say.
+    pub fn will_pass(&self) -> bool {
+        use RequestError::*;
+        match self {
+            Fenced | NotAbsent | InputLost { .. } | Unprepared(_) | CalledOff(_) => true,
+            Other(_) | NoRun | Stopped | DisksTooSmall(_) | Unbuildable(_) | NoNextProgram(_) => false,
+        }
+    }
+
     /// Cuts its text, if it has one, to at most so many bytes.
     pub(crate) fn truncate(&mut self, bytes: usize) {
         use RequestError::*;

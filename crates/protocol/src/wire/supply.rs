@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use retune_graph::Rectangle;
-use retune_rights::limits::{MAX_FRAME, MAX_NAME_BYTES, MAX_SUPPLIED_SLICES};
+use retune_rights::limits::{MAX_FRAME, MAX_NAME_BYTES, MAX_OFFERED_SLICES, MAX_SUPPLIED_SLICES};
 use serde::{Deserialize, Serialize};
 
 use crate::wire::bounds::{Checked, at_most, check_axes};
@@ -44,6 +44,8 @@ pub struct SupplierReply {
     pub orders: Vec<Order>,
     /// Whether every slice within its reach has been closed.
     pub has_ended: bool,
+    /// Whether the leader has no room to remember this supplier. One that is running keeps its slices, and tries again.
+    pub is_turned_away: bool,
 }
 
 /// Tells the orders for one slice apart.
@@ -79,8 +81,9 @@ impl SupplierReport {
 
     pub(crate) fn check_bounds(&self) -> Checked {
         at_most("the length of a host's name", self.host.len(), MAX_NAME_BYTES)?;
-        let longest = self.reach.len().max(self.first.len()).max(self.sending.len());
-        at_most("the number of a supplier's slices", longest, MAX_SUPPLIED_SLICES)?;
+        let longest = self.reach.len().max(self.first.len());
+        at_most("the number of slices that a supplier names", longest, MAX_OFFERED_SLICES)?;
+        at_most("the number of slices that a supplier sends", self.sending.len(), MAX_SUPPLIED_SLICES)?;
         self.rectangles().try_for_each(|it| check_axes(it.ranges().count()))?;
         let mut frames = self.sending.iter().filter_map(|it| it.stored_frames);
         frames.try_for_each(|frame| at_most("the number of a frame", frame, MAX_FRAME - 1))

@@ -4,7 +4,7 @@ mod policy;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use retune_graph::{Rectangle, Shape};
@@ -16,7 +16,7 @@ use super::dealer::Dealer;
 use super::sources::{check_part, find_source};
 use crate::Time;
 use crate::controller::observed::Observed;
-use crate::limits::{MAX_SUPPLIED_SLICES, MAX_SUPPLIERS};
+use crate::limits::{MAX_OFFERED_SLICES, MAX_SUPPLIERS};
 use crate::model::block::SourceId;
 use crate::model::frames::{frame_of, input_shape, is_covered};
 use crate::model::resolved_view::ResolvedRun;
@@ -50,7 +50,8 @@ struct InputGround<'a> {
     input: usize,
     shape: &'a Shape,
     offers: &'a BTreeMap<(usize, SupplierId), Offer>,
-    fed: &'a BTreeSet<SourceId>,
+    /// See [`fed_slices`].
+    fed: &'a BTreeMap<SourceId, bool>,
     dealer: Option<&'a Dealer>,
 }
 
@@ -69,7 +70,11 @@ impl Ground for InputGround<'_> {
     }
 
     fn is_fed(&self, slice: SourceId) -> bool {
-        self.fed.contains(&slice)
+        self.fed.contains_key(&slice)
+    }
+
+    fn is_idle(&self, slice: SourceId) -> bool {
+        self.fed.get(&slice) == Some(&false)
     }
 
     fn is_handing_over(&self, slice: SourceId) -> bool {
@@ -78,6 +83,17 @@ impl Ground for InputGround<'_> {
 
     fn acknowledged(&self, slice: SourceId) -> u64 {
         self.seen.acknowledged(self.seen.running(), slice)
+    }
+
+    fn all_acknowledged(&self) -> impl Iterator<Item = u64> {
+        let (view, end) = (self.seen.view(), self.seen.view().input_end(self.input));
+        let slices = view.sources.iter().enumerate().filter(|(_, it)| it.input == self.input);
+        slices.map(move |(slice, _)| self.acknowledged(slice).min(end))
+    }
+
+    fn limit(&self) -> u64 {
+        let view = self.seen.view();
+        self.seen.running().graph.input_before(self.input, view.marks.limit).min(view.input_end(self.input))
     }
 
     fn lag(&self, slice: SourceId) -> Duration {
@@ -126,20 +142,20 @@ impl Ingest {
             orders.extend(is_new.then_some(Order { id: OrderId::FIRST, slice, takeover: Takeover::AtOnce }));
         }
         let mut reading = Reading { host: HostId::of(&host), is_ready, claims: Vec::new() };
+        let open = sources.iter().enumerate().filter(|(_, it)| it.input == input && it.end.is_none());
+        let by_range = HashMap::<_, _>::from_iter(open.map(|(source, it)| (&it.range, source)));
         for it in sending {
             let age =
                 |frame| self.dealer.as_ref().map_or(Duration::ZERO, |dealer| dealer.age(arrived, frame));
-            let source = find_source(seen, input, &it.slice)?.filter(|&it| sources[it].end.is_none());
-            let lateness = it.stored_frames.map(age);
+            let (source, lateness) = (by_range.get(&it.slice).copied(), it.stored_frames.map(age));
             reading.claims.extend(source.map(|slice| Claim { slice, order: it.order, lateness }));
         }
         let Supply { offers, policies } = &mut self.supply;
         if offers.len() >= MAX_SUPPLIERS && !offers.contains_key(&(input, id)) {
-            return Err(format!("the run has {MAX_SUPPLIERS} suppliers already").into());
+            return Ok(SupplierReply { is_turned_away: true, ..SupplierReply::default() });
         }
-        let mut open = sources.iter().filter(|it| it.input == input && it.end.is_none());
         let has_ended =
-            !open.any(|it| is_within(&reach, &it.range, shape)) && is_covered(graph, sources, input);
+            !by_range.keys().any(|it| is_within(&reach, it, shape)) && is_covered(graph, sources, input);
         offers.insert((input, id), Offer { host, reach, heard: seen.now });
         let policy = policies.entry(input).or_default();
         policy.hear(seen.now, id, reading);
@@ -149,8 +165,8 @@ impl Ingest {
             takeover: it.takeover(),
         };
         orders.extend(policy.orders(id).map(order));
-        orders.truncate(MAX_SUPPLIED_SLICES);
-        Ok(SupplierReply { orders, has_ended })
+        orders.truncate(MAX_OFFERED_SLICES);
+        Ok(SupplierReply { orders, has_ended, is_turned_away: false })
     }
 
     /// Call with every tick.
@@ -180,14 +196,15 @@ impl Ingest {
     }
 }
 
-/// The slices whose own source has lately reported. A filler does not count.
-fn fed_slices(seen: Observed, run: &ResolvedRun) -> BTreeSet<SourceId> {
+/// The slices whose own source has lately reported, each with whether that is busy. A filler does not count.
+fn fed_slices(seen: Observed, run: &ResolvedRun) -> BTreeMap<SourceId, bool> {
     let (view, timeout) = (seen.view(), 2 * heartbeat_interval(seen.view().roster.0.len()));
     let heard = seen.progress.clients().values().filter(|client| seen.now < client.heard + timeout);
     let fed = heard.filter_map(|client| {
         let ClientReport::Source(report) = &client.report else { return None };
         view.sources.get(report.source).filter(|it| report.run == run.id && !it.is_absent)?;
-        view.is_sent_by(report.source, report.incarnation, report.secret).then_some(report.source)
+        view.is_sent_by(report.source, report.incarnation, report.secret)
+            .then_some((report.source, report.is_busy))
     });
     fed.collect()
 }

@@ -2,7 +2,8 @@
 //!
 //! Output waits for the last source, so a slice whose supplier stays late moves to an idle supplier, or trades places
 //! with a narrower one. Only an *excess* over the median supplier's lateness counts, so an overload moves nothing.
-//! A slice that nobody sends any more, or whose move is stuck, is *rescued* by the supplier that it burdens least.
+//! A slice that nobody sends any more, that stores nothing, or whose move is stuck, is *rescued* by the supplier that it
+//! burdens least.
 
 use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeMap;
@@ -22,6 +23,11 @@ const RECOVERY_RATE: f64 = 0.25;
 /// The time that a supplier has to take a slice up, and that a handover may stand still. It doubles with each rescue in a row, so that one ends however slow the cluster is.
 const MOVE_TIMEOUT: Duration = ms(5000);
 const MAX_DOUBLINGS: u32 = 4;
+/// The same for a slice that stores nothing with one supplier after another. Its samples may not exist, and every move
+/// puts off its fill, so this time has no bound that a run could meet.
+const MAX_STALL_DOUBLINGS: u32 = 20;
+/// A supplier with which a slice has stalled is the last choice, for so many times as long as the stall took.
+const BARREN_STALLS: u32 = 16;
 /// A host that was late, or failed to take a slice, takes no load from others for this long. Once relieved it looks calm.
 const SHUNNING: Duration = MOVE_TIMEOUT.saturating_mul(2);
 /// A supplier that trades keeps its backlog, which can make its next slice late too. So it sheds all its load unless
@@ -46,10 +52,16 @@ pub trait Ground {
     fn width(&self, slice: SourceId) -> usize;
     /// Whether the source that must store the slice's next frame is heard, be it a supplier's or not.
     fn is_fed(&self, slice: SourceId) -> bool;
+    /// Whether that source says that it has nothing to store.
+    fn is_idle(&self, slice: SourceId) -> bool;
     /// Whether an earlier source of the slice has yet to finish.
     fn is_handing_over(&self, slice: SourceId) -> bool;
     /// How many of its tokens are, without a gap.
     fn acknowledged(&self, slice: SourceId) -> u64;
+    /// The same for every slice, also for those that have ended, but no more than the input has.
+    fn all_acknowledged(&self) -> impl Iterator<Item = u64>;
+    /// The tokens that a slice may store for now.
+    fn limit(&self) -> u64;
     /// How long ago the other slices began the frame that follows those.
     fn lag(&self, slice: SourceId) -> Duration;
     fn reaches(&self, supplier: SupplierId, slice: SourceId) -> bool;
@@ -78,6 +90,8 @@ pub struct Claim {
 pub enum Cause {
     /// It comes from this supplier, which is late or trades with one that is. All other causes make a rescue.
     Relief(SupplierId),
+    /// It stores nothing with this supplier, which is heard all the same.
+    Stalled(SupplierId),
     /// Its source is not heard.
     Silent,
     /// The last order for it came to nothing.
@@ -105,6 +119,8 @@ struct Supplier {
     spell: Option<Spell>,
     excess: Average,
     fitness: Average,
+    /// Until when it is held against it that a slice has stalled there. Once that has left, its reports show nothing.
+    barren_until: Option<Time>,
 }
 
 /// Reports in a row that show a supplier late, and not recovering.
@@ -128,6 +144,16 @@ struct Care {
     /// Since when a handover has stood still, behind the median slice. One that is only slow, or waits for what the
     /// others wait for, would take longer still if it were fenced.
     stuck_since: Option<Time>,
+    /// For how long it has stored nothing and been behind, while it had nothing to store or the others got on.
+    stalled_for: Duration,
+    /// How often it has been moved for that since it last stored anything.
+    stalls: u32,
+}
+
+impl Care {
+    fn stall_timeout(&self) -> Duration {
+        MOVE_TIMEOUT * (1 << self.stalls.min(MAX_STALL_DOUBLINGS))
+    }
 }
 
 /// For the suppliers of one input.
@@ -142,6 +168,8 @@ pub struct Policy {
     /// The median supplier's lateness and fitness.
     usual_lateness: Duration,
     usual_fitness: f64,
+    /// How far the median slice has got, and when it last got further or had no room to.
+    usual_progress: (u64, Time),
     /// When it last decided, and until when it rescues nothing.
     decided: Option<Time>,
     listening_until: Time,
@@ -225,8 +253,16 @@ impl Policy {
         }
         let (usual, tolerance) = (self.usual_lateness, self.tolerance());
         let supplier = self.suppliers.entry(id).or_insert_with(|| {
-            let (spell, excess, fitness) = Default::default();
-            Supplier { reading: reading.clone(), heard: now, moved: now, spell, excess, fitness }
+            let (spell, excess, fitness, barren_until) = Default::default();
+            Supplier {
+                reading: reading.clone(),
+                heard: now,
+                moved: now,
+                spell,
+                excess,
+                fitness,
+                barren_until,
+            }
         });
         (supplier.reading, supplier.heard) = (reading, now);
         let excess = supplier.lateness().unwrap_or_default().saturating_sub(usual);
@@ -299,6 +335,7 @@ impl Policy {
 
     fn measure(&mut self, now: Time, elapsed: Duration, ground: &impl Ground) {
         for supplier in self.suppliers.values_mut() {
+            supplier.barren_until.take_if(|until| now >= *until);
             if let Some(fitness) = ground.fitness(supplier.reading.host) {
                 supplier.fitness.record(fitness, elapsed.as_secs_f64(), MEMORY);
             }
@@ -306,7 +343,12 @@ impl Policy {
         let alive = || self.suppliers.values().filter(|it| it.is_alive(now));
         self.usual_lateness = median(alive().filter_map(Supplier::lateness), Ord::cmp).unwrap_or_default();
         self.usual_fitness = median(alive().filter_map(|it| it.fitness.get()), f64::total_cmp).unwrap_or(1.0);
-        let usual = median(ground.open_slices().map(|slice| ground.acknowledged(slice)), |a, b| b.cmp(a));
+        let usual = median(ground.all_acknowledged(), |a, b| b.cmp(a)).unwrap_or(0);
+        if usual != self.usual_progress.0 || usual >= ground.limit() {
+            self.usual_progress = (usual, now);
+        }
+        let (foremost, is_flowing) =
+            (ground.all_acknowledged().max().unwrap_or(0), now < self.usual_progress.1 + PATIENCE);
         let care = |slice| {
             let old = self.slices.get(&slice);
             let (is_handing_over, acknowledged) = (ground.is_handing_over(slice), ground.acknowledged(slice));
@@ -314,11 +356,16 @@ impl Policy {
             // One that only trickles cannot be relieved, since that takes its reports.
             let is_storing = |it: &Care| it.acknowledged < acknowledged && ground.lag(slice) < MOVE_TIMEOUT;
             let fed = old.filter(|it| !is_heard && !is_storing(it)).map_or(now, |it| it.fed);
-            let stuck = old.filter(|it| {
-                is_handing_over && it.acknowledged == acknowledged && Some(acknowledged) < usual
-            });
-            let stuck_since = stuck.map(|it| it.stuck_since.unwrap_or(now));
-            (slice, Care { fed, is_heard, is_handing_over, acknowledged, stuck_since })
+            // A source that has nothing to store cannot be waiting for the cluster, however many others are like it.
+            let is_idle = ground.is_idle(slice);
+            let still = old.filter(|it| it.acknowledged == acknowledged);
+            let behind = still.filter(|_| acknowledged < if is_idle { foremost } else { usual });
+            let stuck_since = behind.filter(|_| is_handing_over).map(|it| it.stuck_since.unwrap_or(now));
+            let stalled = behind.filter(|_| !is_handing_over && !self.moving.contains_key(&slice));
+            let added = if is_idle || is_flowing { elapsed } else { Duration::ZERO };
+            let stalled_for = stalled.map_or(Duration::ZERO, |it| it.stalled_for + added);
+            let stalls = still.map_or(0, |it| it.stalls);
+            (slice, Care { fed, is_heard, is_handing_over, acknowledged, stuck_since, stalled_for, stalls })
         };
         self.slices = ground.open_slices().map(care).collect();
         self.shunned.retain(|_, since| now < *since + SHUNNING);
@@ -355,8 +402,17 @@ impl Policy {
             Some(it) if it.is_overdue(now) => Some(Cause::Untaken),
             Some(it) if it.takeover() == Takeover::AtOnce => None,
             _ if now >= care.fed + PATIENCE => Some(Cause::Silent),
+            None if care.stalled_for >= care.stall_timeout() => self.sender(now, slice).map(Cause::Stalled),
             _ => care.stuck_since.is_some_and(|it| now >= it + MOVE_TIMEOUT).then_some(Cause::Stuck),
         }
+    }
+
+    /// The supplier that has the slice open. `None` if a plain source has.
+    fn sender(&self, now: Time, slice: SourceId) -> Option<SupplierId> {
+        let is_open = |claim: &Claim| claim.slice == slice && claim.lateness.is_some();
+        let senders =
+            self.suppliers.iter().filter(|(_, it)| it.is_alive(now) && it.reading.claims.iter().any(is_open));
+        senders.map(|(&id, _)| id).max_by_key(|id| self.taken.get(&slice) == Some(id))
     }
 
     /// A slice must be sent by somebody, so any host will do. The best has the least load for its fitness.
@@ -366,18 +422,25 @@ impl Policy {
             self.shunned.insert(supplier.reading.host, now);
         }
         let able = self.suppliers.iter().filter(|&(&id, it)| it.is_alive(now) && ground.reaches(id, slice));
-        let burdens = able.map(|(&id, it)| {
+        let burdens = able.filter(|&(&id, _)| cause != Cause::Stalled(id)).map(|(&id, it)| {
             let others = self.slices_of(id).filter(|&it| it != slice);
             let load: usize = others.chain([slice]).map(|it| ground.width(it)).sum();
             // A host that was late may look calm only because it was relieved.
             let most = if self.shunned.contains_key(&it.reading.host) { MIN_FITNESS / 2.0 } else { 1.0 };
+            let is_stalling =
+                it.slices().any(|it| self.slices.get(&it).is_some_and(|care| care.stalled_for >= PATIENCE));
             (
-                failed.is_some_and(|it| it.to == id),
+                (failed.is_some_and(|it| it.to == id), it.barren_until, is_stalling),
                 load as f64 / self.fitness(it).clamp(f64::EPSILON, most),
                 id,
             )
         });
         let (.., to) = burdens.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)))?;
+        if let (Cause::Stalled(from), Some(care)) = (cause, self.slices.get_mut(&slice)) {
+            let until = now + care.stall_timeout() * BARREN_STALLS;
+            self.suppliers.entry(from).and_modify(|it| it.barren_until = it.barren_until.max(Some(until)));
+            care.stalls += 1;
+        }
         let rescue =
             Move { rescues: failed.map_or(0, |it| it.rescues + 1), ..Move::new(now, slice, cause, to) };
         self.begin(rescue);
@@ -396,7 +459,9 @@ impl Policy {
     }
 
     fn is_weak(&self, supplier: &Supplier) -> bool {
-        self.fitness(supplier) < MIN_FITNESS || self.shunned.contains_key(&supplier.reading.host)
+        self.fitness(supplier) < MIN_FITNESS
+            || supplier.barren_until.is_some()
+            || self.shunned.contains_key(&supplier.reading.host)
     }
 
     /// Whether it is heard, and its reports show how it fares with the slices that it has now.

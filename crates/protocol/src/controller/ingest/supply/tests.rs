@@ -25,6 +25,8 @@ struct Host {
     stopped_until: Time,
     obeys: bool,
     reach: Option<BTreeSet<SourceId>>,
+    /// It reports, but gets no samples. With a capacity of zero it has samples, and cannot store them.
+    is_blocked: bool,
 }
 
 struct Slice {
@@ -34,7 +36,7 @@ struct Slice {
     /// In seconds of the stream.
     backlog: f64,
     is_handing_over: bool,
-    /// Only the tests of handovers move it.
+    /// It moves by itself only while the array `is_counting`.
     acknowledged: u64,
 }
 
@@ -42,6 +44,7 @@ struct Array {
     now: Time,
     hosts: Vec<Host>,
     slices: Vec<Slice>,
+    is_counting: bool,
 }
 
 impl Ground for Array {
@@ -55,6 +58,18 @@ impl Ground for Array {
 
     fn is_fed(&self, slice: SourceId) -> bool {
         self.hosts[self.slices[slice].host].stopped_until <= self.now
+    }
+
+    fn is_idle(&self, slice: SourceId) -> bool {
+        self.hosts[self.slices[slice].host].is_blocked
+    }
+
+    fn all_acknowledged(&self) -> impl Iterator<Item = u64> {
+        self.slices.iter().map(|it| it.acknowledged)
+    }
+
+    fn limit(&self) -> u64 {
+        u64::MAX
     }
 
     fn is_handing_over(&self, slice: SourceId) -> bool {
@@ -97,6 +112,7 @@ impl Model {
             stopped_until: Time::ZERO,
             obeys: true,
             reach: None,
+            is_blocked: false,
         });
         let slices = widths.iter().enumerate().filter(|(_, width)| **width > 0).map(|(host, &width)| Slice {
             width,
@@ -106,7 +122,8 @@ impl Model {
             is_handing_over: false,
             acknowledged: 0,
         });
-        let array = Array { now: Time::ZERO, hosts: hosts.collect(), slices: slices.collect() };
+        let array =
+            Array { now: Time::ZERO, hosts: hosts.collect(), slices: slices.collect(), is_counting: false };
         let mut model = Model { array, policy: Policy::default(), moves: vec![], noise: ms(20), rng: Rng(1) };
         model.run(4000);
         model
@@ -140,7 +157,11 @@ impl Model {
         let (now, loads) = (self.array.now, self.loads());
         for slice in &mut self.array.slices {
             let host = &self.array.hosts[slice.host];
-            let speed = if now < host.stopped_until { 0.0 } else { host.capacity / loads[slice.host] as f64 };
+            let is_still = now < host.stopped_until || host.is_blocked;
+            let speed = if is_still { 0.0 } else { host.capacity / loads[slice.host] as f64 };
+            if self.array.is_counting && speed > 0.0 {
+                slice.acknowledged = ((now.as_secs_f64() - slice.backlog) * 1e3) as u64;
+            }
             slice.backlog = (slice.backlog + STEP.as_secs_f64() * (1.0 - speed)).max(0.0);
         }
         let steps_apart = REPORT_INTERVAL.div_duration_f64(STEP) as usize;
@@ -302,6 +323,50 @@ fn a_handover_is_rescued_only_if_it_stands_still_behind_the_others() {
     assert!(model.moves.is_empty());
     model.run(20_000);
     assert_eq!((model.moves.len(), model.array.slices[0].is_handing_over), (1, false));
+}
+
+/// Four strong hosts have a slice each, and none is idle.
+fn without_room_to_move() -> Model {
+    let mut model = Model::new(&[1, 1, 1, 1]);
+    model.array.is_counting = true;
+    model.run(1000);
+    model
+}
+
+#[test]
+fn slices_that_store_nothing_are_rescued_however_many_they_are() {
+    for blocked in 1..4 {
+        let mut model = without_room_to_move();
+        model.array.hosts[..blocked].iter_mut().for_each(|host| host.is_blocked = true);
+        model.run(60_000);
+        assert!(model.array.slices.iter().all(|it| it.backlog == 0.0), "{:?}", model.moves);
+    }
+    let mut model = without_room_to_move();
+    model.array.hosts[0].capacity = 0.0;
+    assert!(model.run(60_000) < 6.0 && model.loads()[0] == 0);
+}
+
+#[test]
+fn no_slice_is_rescued_while_the_cluster_stores_nothing() {
+    let mut model = without_room_to_move();
+    for host in 0..4 {
+        model.array.hosts[host].capacity = 0.0;
+        model.run(100);
+    }
+    model.run(60_000);
+    assert!(model.moves.is_empty(), "{:?}", model.moves);
+}
+
+#[test]
+fn a_slice_that_no_supplier_has_samples_for_moves_ever_more_rarely() {
+    let mut model = without_room_to_move();
+    model.array.hosts.iter_mut().for_each(|host| host.reach = Some([0].into()));
+    model.array.hosts.iter_mut().for_each(|host| host.is_blocked = true);
+    model.array.slices[0].acknowledged -= 100;
+    model.run(100_000);
+    let mut hosts = Vec::from_iter(model.moves.iter().map(|it| it.to));
+    hosts[..3].sort_unstable();
+    assert_eq!(hosts, [1, 2, 3, 0]);
 }
 
 #[test]
