@@ -90,6 +90,11 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B301](B301-a-removal-ends-at-a-lost-block.md) | A plain `remove` could end an output at a lost block | with its test | [lost.rs](../../crates/sim/tests/main/lost.rs) | None |
 | [C263](C263-the-reference-panics-after-a-loss.md) | The reference panicked on some amended runs that lost input | with its test | [lost.rs](../../crates/sim/tests/main/lost.rs) | None |
 | [A446](A446-a-kept-frame-is-shifted.md) | Acknowledged samples of a kept frame were replaced by shifted ones | with its test | [tests.rs](../../crates/protocol/src/client/source/writer/tests.rs) | A source is refused inside a kept frame whose holders are both away |
+| [C519](C519-relays-dropped-in-silence.md) | After a burst, acknowledgements stood still for a minute or more | with its test | [copying.rs](../../crates/protocol/src/node/storage/copying.rs) | A late relay may cross twice |
+| [C520](C520-relays-behind-repair.md) | Behind a backlog, the death of a home stopped all output | with its test | [copying.rs](../../crates/protocol/src/node/storage/copying.rs) | None |
+| [C521](C521-more-slices-than-a-report-holds.md) | The leader gave a supplier more slices than it could report, which ended it | with its test | [test_suppliers.py](../../tests/ingest/test_suppliers.py) | Protocol |
+| [C506](C506-a-blocked-supplier.md) | One blocked supplier stopped the stream for good, if none was idle | with its test | [test_suppliers.py](../../tests/ingest/test_suppliers.py) | A fill may come later |
+| [C459](C459-a-refusal-ends-every-supplier.md) | While input was missing, one dead supplier ended all the others | with its test | [test_suppliers.py](../../tests/ingest/test_suppliers.py) | `supply` logs what it raised |
 | [C300](C300-a-lost-snapshot-goes-unnoticed.md) | A lost snapshot could go unnoticed | with its test | [lost.rs](../../crates/sim/tests/main/lost.rs) | None |
 | [F54](F54-heavy-state-on-slowed-nodes.md) | Output was slow for too long when nodes with heavy state slowed down | with its tests | [output_soon_recovers_when_nodes_with_heavy_state_slow_down](../../crates/sim/examples/drift/tests.rs) | None was seen |
 | [C303](C303-a-relay-is-never-asked-for.md) | A source could wait for ever for a relay that it never asked for | with its test | [block.rs](../../crates/protocol/src/client/source/block.rs) | None |
