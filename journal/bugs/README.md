@@ -95,6 +95,9 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C521](C521-more-slices-than-a-report-holds.md) | The leader gave a supplier more slices than it could report, which ended it | with its test | [test_suppliers.py](../../tests/ingest/test_suppliers.py) | Protocol |
 | [C506](C506-a-blocked-supplier.md) | One blocked supplier stopped the stream for good, if none was idle | with its test | [test_suppliers.py](../../tests/ingest/test_suppliers.py) | A fill may come later |
 | [C459](C459-a-refusal-ends-every-supplier.md) | While input was missing, one dead supplier ended all the others | with its test | [test_suppliers.py](../../tests/ingest/test_suppliers.py) | `supply` logs what it raised |
+| [B418](B418-the-death-of-slurms-script.md) | Under Slurm, the death of the job's script deleted all unread input | with its test | [test_slurm_script.py](../../tests/operating/test_slurm_script.py) | Such a job leaves its folders |
+| [C507](C507-slurm-with-export.md) | A Slurm job with `--export` never came up | with its test | [test_slurm_script.py](../../tests/operating/test_slurm_script.py) | None |
+| [F508](F508-sbatch-with-mem.md) | `sbatch --mem` was refused with the shipped script | with its test | [test_slurm_script.py](../../tests/operating/test_slurm_script.py) | Name the job's memory |
 | [C300](C300-a-lost-snapshot-goes-unnoticed.md) | A lost snapshot could go unnoticed | with its test | [lost.rs](../../crates/sim/tests/main/lost.rs) | None |
 | [F54](F54-heavy-state-on-slowed-nodes.md) | Output was slow for too long when nodes with heavy state slowed down | with its tests | [output_soon_recovers_when_nodes_with_heavy_state_slow_down](../../crates/sim/examples/drift/tests.rs) | None was seen |
 | [C303](C303-a-relay-is-never-asked-for.md) | A source could wait for ever for a relay that it never asked for | with its test | [block.rs](../../crates/protocol/src/client/source/block.rs) | None |
