@@ -131,6 +131,8 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [Live tables](live-tables.md): changing weights without a stall, and a lead that survives a change of leader.
 - [The history as a subscription](history-subscriptions.md): a follower of the tables holds versions as a reader holds input.
 - [Where late outputs lost their time](late-outputs.md): a tool that traces them, four faults that it found, and why frames are no shorter.
+- [Relays before repair](relays-before-repair.md): why a live block waited behind a backlog, and who is told when work is dropped.
+- [One supplier's trouble](one-suppliers-trouble.md): when a supplier ends, and when a slice that stores nothing is rescued.
 - [Home copies](home-copies.md): a block's first copy stays on its source's machine, so it crosses the network once.
 - [A weak machine only sends](weak-machines.md): relays for a late home, and sparing that must not fill the links.
 - [Dealing by measured queues](measured-queues.md): nodes get frames in turn, by weights that follow their queues.

@@ -28,7 +28,7 @@ def supply(name: str, supplier: _native.Supplier, client: _native.Client, sample
     """Sends each slice from a thread of its own, until all have ended, or an exception has left it with none."""
     log = logging.getLogger("retune")
     failures: list[BaseException] = []
-    threads: set[threading.Thread] = set()
+    sources: dict[threading.Thread, _native.Source] = {}
     is_over, lock = threading.Event(), threading.Lock()
 
     def send(part: Part, native: _native.Source) -> None:
@@ -43,19 +43,24 @@ def supply(name: str, supplier: _native.Supplier, client: _native.Client, sample
             if not native.will_pass():
                 raise
             if not isinstance(refusal, SliceTaken):
-                log.warning("stopped sending %s of `%s`: %s", part, name, refusal)
+                # A handler may keep the record, and through the exception the source.
+                log.warning("stopped sending %s of `%s`: %s", part, name, str(refusal))
 
-    def attend(part: Part, given: list[_native.Source]) -> None:
+    def sending() -> list[threading.Thread]:
+        """The others have lost their slices, and may wait in `samples` for ever."""
+        return [thread for thread, source in sources.items() if not source.will_pass()]
+
+    def attend(part: Part) -> None:
         failure = None
         try:
-            send(part, given.pop())
+            send(part, sources[threading.current_thread()])
         except BaseException as raised:
             # Its traceback would keep the source open, and no other supplier would be given the slice.
             traceback.clear_frames(raised.__traceback__)
             failure = raised
         with lock:
-            threads.remove(threading.current_thread())
-            if isinstance(failure, Exception) and threads:
+            del sources[threading.current_thread()]
+            if isinstance(failure, Exception) and sending():
                 log.error("cannot send %s of `%s`; the other slices go on", part, name, exc_info=failure)
             elif failure is not None:
                 failures.append(failure)
@@ -63,9 +68,9 @@ def supply(name: str, supplier: _native.Supplier, client: _native.Client, sample
     def take_slice() -> None:
         if given := supplier.next(POLL_INTERVAL):
             part = {axis: range(*ends) for axis, ends in given[0].items()}
-            thread = threading.Thread(target=attend, args=(part, [given[1]]), daemon=True)
+            thread = threading.Thread(target=attend, args=(part,), daemon=True)
             with lock:
-                threads.add(thread)
+                sources[thread] = given[1]
             thread.start()
         if refusal := supplier.take_refusal():
             log.warning("cannot take over a slice of `%s` yet: %s", name, refusal)
@@ -75,11 +80,15 @@ def supply(name: str, supplier: _native.Supplier, client: _native.Client, sample
             while not failures:
                 take_slice()
         with lock:
-            last = [] if failures else list(threads)
+            last = [] if failures else sending()
         for thread in last:
             thread.join()
     finally:
         is_over.set()
         supplier.withdraw()
+        # A thread that waits in `samples` would keep its slice from all other suppliers.
+        with lock:
+            for source in sources.values():
+                source.abandon()
     if failures:
         raise failures[0]

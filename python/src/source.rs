@@ -150,6 +150,10 @@ impl Source {
         self.receipts.failure_so_far().is_some_and(|error| error.will_pass())
     }
 
+    fn abandon(&self) {
+        self.receipts.abandon();
+    }
+
     fn strays(&self) -> Vec<(u64, u64)> {
         self.strays.clone()
     }

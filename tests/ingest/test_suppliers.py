@@ -1,5 +1,6 @@
 """The cluster has each slice sent by a supplier that keeps up, and the stream stays exact through every move."""
 
+import threading
 import time
 
 import pytest
@@ -98,6 +99,39 @@ def test_a_slice_that_no_supplier_can_get_ends_none_that_has_others(bed, caplog)
     comes_within(lambda: call.error or caplog.text.count("the other slices go on") >= 2, 30)
     assert not call.error and "the cable is out" in caplog.text
     digitisers.faults.clear()
+    digitisers.end_soon()
+    bed.assert_gets(reader, digitisers.end, 90)
+
+
+def test_a_filled_slice_is_sent_again_once_it_has_samples(bed):
+    cluster = bed.start(4, credentials=True)
+    cluster.submit(bed.copying(FRAME, LANES), tune=False, fill_after=0.5)
+    digitisers, is_mended, got = Digitisers(bed), threading.Event(), []
+    digitisers.faults["n0"] = lambda part: part["lane"].start == 0 and is_mended.wait()
+    call = digitisers.supply("n0", [range(2), range(2, 6)])
+    bed.in_background(lambda: [got.append(array[-1, 0]) for array in cluster.read("out")])
+    comes_within(lambda: got, 20)
+    assert not any(got)
+    is_mended.set()
+    comes_within(lambda: call.error or got[-1], 30)
+    assert not call.error
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnhandledThreadExceptionWarning")
+def test_a_supplier_that_is_ended_gives_up_a_slice_whose_thread_waits(bed):
+    reader, digitisers, (ended,) = start_stream(bed, [[range(2), range(2, 6)]])
+    is_waiting = threading.Event()
+
+    def fault(part):
+        if part["lane"].start == 0:
+            is_waiting.set()
+            bed.closing.wait()
+        elif is_waiting.is_set():
+            raise SystemExit
+
+    digitisers.faults["n0"] = fault
+    comes_within(lambda: ended.ends_within(0), 20)
+    digitisers.supply("n1", [])
     digitisers.end_soon()
     bed.assert_gets(reader, digitisers.end, 90)
 

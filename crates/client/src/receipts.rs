@@ -47,6 +47,11 @@ impl Receipts {
         self.0.look(StateMachine::end_of_turn)
     }
 
+    /// Ends the source as if its slice had been taken, from any thread. What it had not had acknowledged may be dropped.
+    pub fn abandon(&self) {
+        self.0.act(StateMachine::abandon);
+    }
+
     /// Why the source can no longer go on, if it cannot.
     pub fn failure_so_far(&self) -> Option<Error> {
         self.0.look(|source| sound(source).err())

@@ -1,5 +1,6 @@
 //! Feeding whichever slices of an input the cluster asks for.
 
+use std::collections::HashSet;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
@@ -80,6 +81,8 @@ struct Reporter {
     report: SupplierReport,
     standby: Option<Arc<Driver<StateMachine>>>,
     duties: Vec<Duty>,
+    /// Those that are over, for as long as the caller holds their sources.
+    ended: Vec<Duty>,
     /// Each says whether it got its slice. It fails if that was refused for good.
     openings: JoinSet<Result<bool>>,
     refusal: Refusal,
@@ -114,6 +117,7 @@ impl Supplier {
             reach: rectangles(&reach)?,
             first: rectangles(&first)?,
             sending: Vec::new(),
+            awaited: Vec::new(),
             is_ready: false,
         };
         client.until_loaded(run).await?;
@@ -126,6 +130,7 @@ impl Supplier {
             report,
             standby: None,
             duties: Vec::new(),
+            ended: Vec::new(),
             openings: JoinSet::new(),
             refusal: refusal.clone(),
             sources: sender,
@@ -143,7 +148,8 @@ impl Supplier {
     ///
     /// Send [`Source::part`] from [`Source::position`] on, while you go on calling this, since a supplier may have
     /// several slices at once. When a slice moves on, its source fails with an error that [`Error::is_slice_taken`].
-    /// The slice of a source that is dropped goes to another supplier, or comes back here.
+    /// The slice of a source that is dropped goes to another supplier, or comes back here. Drop one that has failed:
+    /// until then this supplier counts as waiting for that slice's samples, and does not end a fill of it.
     ///
     /// A slice that cannot be opened is logged, and tried again. This fails for that only if the refusal will not
     /// [pass](Error::will_pass), and the slice is one that this supplier was to begin, or it has no other.
@@ -191,12 +197,16 @@ impl Reporter {
 
     async fn exchange(&mut self) -> Result<SupplierReply> {
         let mut sending = Vec::new();
-        self.duties.retain(|duty| {
+        let ended = self.duties.extract_if(.., |duty| {
             let state = duty.source.upgrade().and_then(|it| it.look(|source| source.sending(duty.order.id)));
-            state.map(|it| sending.push(it)).is_some() || !duty.opening.is_finished()
+            state.map(|it| sending.push(it)).is_none() && duty.opening.is_finished()
         });
+        self.ended.extend(ended);
+        self.ended.retain(Duty::is_open);
+        let awaited = HashSet::<_>::from_iter(self.ended.iter().map(|duty| duty.order.slice.clone()));
+        let awaited = Vec::from_iter(awaited);
         let is_ready = self.standby.as_ref().is_some_and(|it| it.look(StateMachine::is_warm));
-        let report = SupplierReport { sending, is_ready, ..self.report.clone() };
+        let report = SupplierReport { sending, awaited, is_ready, ..self.report.clone() };
         match self.client.request(Request::Supply(Box::new(report))).await? {
             Reply::Supply(reply) => Ok(reply),
             other => Err(unexpected(other)),
@@ -253,6 +263,7 @@ impl Reporter {
 }
 
 impl Duty {
+    /// Whether the caller has been given its source, and still holds that.
     fn is_open(&self) -> bool {
         self.opening.is_finished() && self.source.strong_count() > 0
     }

@@ -34,6 +34,7 @@ impl Offer {
             reach: vec![samples],
             first: Vec::new(),
             sending: Vec::new(),
+            awaited: Vec::new(),
             is_ready: false,
         });
         Offer { client: client.clone(), report, order: OrderId::FIRST.0.into() }

@@ -27,6 +27,8 @@ pub struct SupplierReport {
     pub first: Vec<Rectangle>,
     /// The slices that it sends or is opening, without those that it is handing over.
     pub sending: Vec<Sending>,
+    /// The slices that it has lost while its caller waited for their samples, for as long as that still does.
+    pub awaited: Vec<Rectangle>,
     /// Whether it has links to the nodes waiting for another slice.
     pub is_ready: bool,
 }
@@ -76,14 +78,19 @@ pub enum Takeover {
 
 impl SupplierReport {
     fn rectangles(&self) -> impl Iterator<Item = &Rectangle> {
-        self.reach.iter().chain(&self.first).chain(self.sending.iter().map(|it| &it.slice))
+        self.reach
+            .iter()
+            .chain(&self.first)
+            .chain(&self.awaited)
+            .chain(self.sending.iter().map(|it| &it.slice))
     }
 
     pub(crate) fn check_bounds(&self) -> Checked {
         at_most("the length of a host's name", self.host.len(), MAX_NAME_BYTES)?;
         let longest = self.reach.len().max(self.first.len());
         at_most("the number of slices that a supplier names", longest, MAX_OFFERED_SLICES)?;
-        at_most("the number of slices that a supplier sends", self.sending.len(), MAX_SUPPLIED_SLICES)?;
+        let longest = self.sending.len().max(self.awaited.len());
+        at_most("the number of slices that a supplier has", longest, MAX_SUPPLIED_SLICES)?;
         self.rectangles().try_for_each(|it| check_axes(it.ranges().count()))?;
         let mut frames = self.sending.iter().filter_map(|it| it.stored_frames);
         frames.try_for_each(|frame| at_most("the number of a frame", frame, MAX_FRAME - 1))

@@ -192,6 +192,7 @@ impl Cluster {
                 .iter()
                 .filter_map(|it| self.source(it.source).sending(it.order.id))
                 .collect(),
+            awaited: Vec::new(),
             is_ready: self.source(supplier.standby).is_warm(),
         });
         let Machine::Operator(operator) = &mut self.processes[supplier.operator].machine else {

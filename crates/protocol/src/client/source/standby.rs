@@ -2,6 +2,7 @@
 
 use super::Source;
 use crate::Packing;
+use crate::failure::Failure;
 use crate::wire::supply::{Order, OrderId, Sending, Takeover};
 
 impl Source {
@@ -23,6 +24,11 @@ impl Source {
         if order.takeover == Takeover::AtEdge {
             self.succeed(0);
         }
+    }
+
+    /// Ends it, so that its slice goes to another although its caller is still busy with it.
+    pub fn abandon(&mut self) {
+        self.failure.get_or_insert(Failure::Fenced);
     }
 
     /// The frames before its caller's position, less one for each that is not acknowledged. Unlike

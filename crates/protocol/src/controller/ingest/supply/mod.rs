@@ -1,5 +1,6 @@
 //! Answers suppliers' reports with the slices that they are to take up. [`policy`] has the rule.
 
+mod care;
 mod policy;
 #[cfg(test)]
 mod tests;
@@ -91,6 +92,18 @@ impl Ground for InputGround<'_> {
         slices.map(move |(slice, _)| self.acknowledged(slice).min(end))
     }
 
+    fn is_absent(&self, slice: SourceId) -> bool {
+        self.seen.view().sources[slice].is_absent
+    }
+
+    fn ends_in_zeros(&self, slice: SourceId) -> bool {
+        self.acknowledged(slice) <= self.seen.view().sources[slice].fills.end()
+    }
+
+    fn fill_after(&self) -> Option<Duration> {
+        *self.seen.view().run.as_ref()?.fill_after.get(self.input)?
+    }
+
     fn limit(&self) -> u64 {
         let view = self.seen.view();
         self.seen.running().graph.input_before(self.input, view.marks.limit).min(view.input_end(self.input))
@@ -125,7 +138,7 @@ impl Ingest {
         arrived: Time,
         report: SupplierReport,
     ) -> Result<SupplierReply, RequestError> {
-        let SupplierReport { id, input, host, reach, first, sending, is_ready } = report;
+        let SupplierReport { id, input, host, reach, first, sending, awaited, is_ready } = report;
         let (graph, sources) = (&seen.current(None)?.graph, &seen.view().sources);
         if reach.is_empty() {
             return Err("a supplier must reach some part of its input".into());
@@ -141,9 +154,11 @@ impl Ingest {
             }
             orders.extend(is_new.then_some(Order { id: OrderId::FIRST, slice, takeover: Takeover::AtOnce }));
         }
-        let mut reading = Reading { host: HostId::of(&host), is_ready, claims: Vec::new() };
         let open = sources.iter().enumerate().filter(|(_, it)| it.input == input && it.end.is_none());
         let by_range = HashMap::<_, _>::from_iter(open.map(|(source, it)| (&it.range, source)));
+        let mut awaited = Vec::from_iter(awaited.iter().filter_map(|it| by_range.get(it).copied()));
+        awaited.sort_unstable();
+        let mut reading = Reading { host: HostId::of(&host), is_ready, claims: Vec::new(), awaited };
         for it in sending {
             let age =
                 |frame| self.dealer.as_ref().map_or(Duration::ZERO, |dealer| dealer.age(arrived, frame));

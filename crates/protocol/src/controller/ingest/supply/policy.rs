@@ -9,6 +9,7 @@ use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::care::{Care, Others};
 use crate::Time;
 use crate::estimate::{Average, SLACK};
 use crate::machine::ms;
@@ -21,11 +22,8 @@ pub const PATIENCE: Duration = REPORT_INTERVAL.saturating_mul(3);
 /// One that makes up this much of a second in each second is recovering from a pause, or from its predecessor's backlog.
 const RECOVERY_RATE: f64 = 0.25;
 /// The time that a supplier has to take a slice up, and that a handover may stand still. It doubles with each rescue in a row, so that one ends however slow the cluster is.
-const MOVE_TIMEOUT: Duration = ms(5000);
+pub(super) const MOVE_TIMEOUT: Duration = ms(5000);
 const MAX_DOUBLINGS: u32 = 4;
-/// The same for a slice that stores nothing with one supplier after another. Its samples may not exist, and every move
-/// puts off its fill, so this time has no bound that a run could meet.
-const MAX_STALL_DOUBLINGS: u32 = 20;
 /// A supplier with which a slice has stalled is the last choice, for so many times as long as the stall took.
 const BARREN_STALLS: u32 = 16;
 /// A host that was late, or failed to take a slice, takes no load from others for this long. Once relieved it looks calm.
@@ -60,6 +58,12 @@ pub trait Ground {
     fn acknowledged(&self, slice: SourceId) -> u64;
     /// The same for every slice, also for those that have ended, but no more than the input has.
     fn all_acknowledged(&self) -> impl Iterator<Item = u64>;
+    /// Whether zeros stand in for its source.
+    fn is_absent(&self, slice: SourceId) -> bool;
+    /// Whether the last of its acknowledged tokens are such zeros.
+    fn ends_in_zeros(&self, slice: SourceId) -> bool;
+    /// For how long a slice may hold up the others before it is filled. `None` if only the operator has it filled.
+    fn fill_after(&self) -> Option<Duration>;
     /// The tokens that a slice may store for now.
     fn limit(&self) -> u64;
     /// How long ago the other slices began the frame that follows those.
@@ -75,6 +79,8 @@ pub struct Reading {
     pub host: HostId,
     pub is_ready: bool,
     pub claims: Vec<Claim>,
+    /// See [`SupplierReport::awaited`](crate::wire::supply::SupplierReport::awaited).
+    pub awaited: Vec<SourceId>,
 }
 
 /// A slice that a supplier sends, and the order on which it does.
@@ -121,6 +127,8 @@ struct Supplier {
     fitness: Average,
     /// Until when it is held against it that a slice has stalled there. Once that has left, its reports show nothing.
     barren_until: Option<Time>,
+    /// When it was first heard, or last got samples that it had awaited.
+    woke: Time,
 }
 
 /// Reports in a row that show a supplier late, and not recovering.
@@ -131,29 +139,6 @@ struct Spell {
     last: (Time, Duration),
     /// The sum of what lay beyond the tolerance, as in a CUSUM test: the later it is, the sooner it is relieved.
     beyond: Duration,
-}
-
-/// How a slice is looked after.
-#[derive(Clone, Copy)]
-struct Care {
-    /// When its source was last heard, by the leader or by the nodes, and whether the leader hears it now.
-    fed: Time,
-    is_heard: bool,
-    is_handing_over: bool,
-    acknowledged: u64,
-    /// Since when a handover has stood still, behind the median slice. One that is only slow, or waits for what the
-    /// others wait for, would take longer still if it were fenced.
-    stuck_since: Option<Time>,
-    /// For how long it has stored nothing and been behind, while it had nothing to store or the others got on.
-    stalled_for: Duration,
-    /// How often it has been moved for that since it last stored anything.
-    stalls: u32,
-}
-
-impl Care {
-    fn stall_timeout(&self) -> Duration {
-        MOVE_TIMEOUT * (1 << self.stalls.min(MAX_STALL_DOUBLINGS))
-    }
 }
 
 /// For the suppliers of one input.
@@ -208,6 +193,10 @@ impl Supplier {
         self.reading.claims.iter().map(|it| it.slice)
     }
 
+    fn awaits(&self, slice: SourceId) -> bool {
+        self.reading.awaited.binary_search(&slice).is_ok()
+    }
+
     fn is_alive(&self, now: Time) -> bool {
         now < self.heard + PATIENCE
     }
@@ -254,16 +243,13 @@ impl Policy {
         let (usual, tolerance) = (self.usual_lateness, self.tolerance());
         let supplier = self.suppliers.entry(id).or_insert_with(|| {
             let (spell, excess, fitness, barren_until) = Default::default();
-            Supplier {
-                reading: reading.clone(),
-                heard: now,
-                moved: now,
-                spell,
-                excess,
-                fitness,
-                barren_until,
-            }
+            let reading = reading.clone();
+            Supplier { reading, heard: now, moved: now, spell, excess, fitness, barren_until, woke: now }
         });
+        // Both lists are sorted.
+        if supplier.reading.awaited.iter().any(|slice| reading.awaited.binary_search(slice).is_err()) {
+            (supplier.woke, supplier.barren_until) = (now, None);
+        }
         (supplier.reading, supplier.heard) = (reading, now);
         let excess = supplier.lateness().unwrap_or_default().saturating_sub(usual);
         supplier.excess.record(excess.as_secs_f64(), REPORT_INTERVAL.as_secs_f64(), MEMORY);
@@ -311,7 +297,7 @@ impl Policy {
         if elapsed > PATIENCE / 2 {
             self.listening_until = now + elapsed.clamp(PATIENCE, MOVE_TIMEOUT / 2);
         }
-        self.measure(now, elapsed.min(PATIENCE), ground);
+        self.measure(now, elapsed, ground);
         self.follow_moves(now, ground);
         let needy =
             Vec::from_iter(self.slices.keys().filter_map(|&it| Some((it, self.cause_for_rescue(now, it)?))));
@@ -334,6 +320,7 @@ impl Policy {
     }
 
     fn measure(&mut self, now: Time, elapsed: Duration, ground: &impl Ground) {
+        let (is_first, elapsed) = (elapsed == Duration::MAX, elapsed.min(PATIENCE));
         for supplier in self.suppliers.values_mut() {
             supplier.barren_until.take_if(|until| now >= *until);
             if let Some(fitness) = ground.fitness(supplier.reading.host) {
@@ -347,25 +334,18 @@ impl Policy {
         if usual != self.usual_progress.0 || usual >= ground.limit() {
             self.usual_progress = (usual, now);
         }
-        let (foremost, is_flowing) =
-            (ground.all_acknowledged().max().unwrap_or(0), now < self.usual_progress.1 + PATIENCE);
+        let others = Others {
+            usual,
+            foremost: ground.all_acknowledged().max().unwrap_or(0),
+            are_flowing: now < self.usual_progress.1 + PATIENCE,
+        };
         let care = |slice| {
-            let old = self.slices.get(&slice);
-            let (is_handing_over, acknowledged) = (ground.is_handing_over(slice), ground.acknowledged(slice));
-            let is_heard = ground.is_fed(slice);
-            // One that only trickles cannot be relieved, since that takes its reports.
-            let is_storing = |it: &Care| it.acknowledged < acknowledged && ground.lag(slice) < MOVE_TIMEOUT;
-            let fed = old.filter(|it| !is_heard && !is_storing(it)).map_or(now, |it| it.fed);
-            // A source that has nothing to store cannot be waiting for the cluster, however many others are like it.
-            let is_idle = ground.is_idle(slice);
-            let still = old.filter(|it| it.acknowledged == acknowledged);
-            let behind = still.filter(|_| acknowledged < if is_idle { foremost } else { usual });
-            let stuck_since = behind.filter(|_| is_handing_over).map(|it| it.stuck_since.unwrap_or(now));
-            let stalled = behind.filter(|_| !is_handing_over && !self.moving.contains_key(&slice));
-            let added = if is_idle || is_flowing { elapsed } else { Duration::ZERO };
-            let stalled_for = stalled.map_or(Duration::ZERO, |it| it.stalled_for + added);
-            let stalls = still.map_or(0, |it| it.stalls);
-            (slice, Care { fed, is_heard, is_handing_over, acknowledged, stuck_since, stalled_for, stalls })
+            let mut care = match self.slices.get(&slice) {
+                Some(&care) => care,
+                None => Care::new(now, slice, is_first, ground),
+            };
+            care.update((now, elapsed), slice, self.moving.contains_key(&slice), others, ground);
+            (slice, care)
         };
         self.slices = ground.open_slices().map(care).collect();
         self.shunned.retain(|_, since| now < *since + SHUNNING);
@@ -422,7 +402,15 @@ impl Policy {
             self.shunned.insert(supplier.reading.host, now);
         }
         let able = self.suppliers.iter().filter(|&(&id, it)| it.is_alive(now) && ground.reaches(id, slice));
-        let burdens = able.filter(|&(&id, _)| cause != Cause::Stalled(id)).map(|(&id, it)| {
+        let (care, is_absent) = (self.slices[&slice], ground.is_absent(slice));
+        let is_awaited = || able.clone().any(|(_, it)| it.awaits(slice));
+        let is_due = cause != Cause::Silent || care.is_due(now, is_absent, ground.fill_after(), is_awaited);
+        // One that still awaits samples of the slice would only hold it up again, or end its fill for nothing.
+        let is_worth_a_try = |id, it: &Supplier| match cause {
+            Cause::Stalled(from) => id != from && !it.awaits(slice),
+            _ => (is_due || it.woke > care.tried) && !(is_absent && it.awaits(slice)),
+        };
+        let burdens = able.filter(|&(&id, it)| is_worth_a_try(id, it)).map(|(&id, it)| {
             let others = self.slices_of(id).filter(|&it| it != slice);
             let load: usize = others.chain([slice]).map(|it| ground.width(it)).sum();
             // A host that was late may look calm only because it was relieved.
@@ -430,16 +418,16 @@ impl Policy {
             let is_stalling =
                 it.slices().any(|it| self.slices.get(&it).is_some_and(|care| care.stalled_for >= PATIENCE));
             (
-                (failed.is_some_and(|it| it.to == id), it.barren_until, is_stalling),
+                (failed.is_some_and(|it| it.to == id), it.awaits(slice), it.barren_until, is_stalling),
                 load as f64 / self.fitness(it).clamp(f64::EPSILON, most),
                 id,
             )
         });
         let (.., to) = burdens.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)))?;
-        if let (Cause::Stalled(from), Some(care)) = (cause, self.slices.get_mut(&slice)) {
+        self.slices.entry(slice).and_modify(|care| care.note_rescue(now, cause));
+        if let Cause::Stalled(from) = cause {
             let until = now + care.stall_timeout() * BARREN_STALLS;
             self.suppliers.entry(from).and_modify(|it| it.barren_until = it.barren_until.max(Some(until)));
-            care.stalls += 1;
         }
         let rescue =
             Move { rescues: failed.map_or(0, |it| it.rescues + 1), ..Move::new(now, slice, cause, to) };

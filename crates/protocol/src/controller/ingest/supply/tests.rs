@@ -27,6 +27,7 @@ struct Host {
     reach: Option<BTreeSet<SourceId>>,
     /// It reports, but gets no samples. With a capacity of zero it has samples, and cannot store them.
     is_blocked: bool,
+    awaited: Vec<SourceId>,
 }
 
 struct Slice {
@@ -36,6 +37,7 @@ struct Slice {
     /// In seconds of the stream.
     backlog: f64,
     is_handing_over: bool,
+    is_absent: bool,
     /// It moves by itself only while the array `is_counting`.
     acknowledged: u64,
 }
@@ -45,6 +47,7 @@ struct Array {
     hosts: Vec<Host>,
     slices: Vec<Slice>,
     is_counting: bool,
+    fill_after: Option<Duration>,
 }
 
 impl Ground for Array {
@@ -57,7 +60,7 @@ impl Ground for Array {
     }
 
     fn is_fed(&self, slice: SourceId) -> bool {
-        self.hosts[self.slices[slice].host].stopped_until <= self.now
+        self.hosts[self.slices[slice].host].stopped_until <= self.now && !self.is_absent(slice)
     }
 
     fn is_idle(&self, slice: SourceId) -> bool {
@@ -66,6 +69,18 @@ impl Ground for Array {
 
     fn all_acknowledged(&self) -> impl Iterator<Item = u64> {
         self.slices.iter().map(|it| it.acknowledged)
+    }
+
+    fn is_absent(&self, slice: SourceId) -> bool {
+        self.slices[slice].is_absent
+    }
+
+    fn ends_in_zeros(&self, slice: SourceId) -> bool {
+        self.is_absent(slice) || self.is_idle(slice)
+    }
+
+    fn fill_after(&self) -> Option<Duration> {
+        self.fill_after
     }
 
     fn limit(&self) -> u64 {
@@ -113,6 +128,7 @@ impl Model {
             obeys: true,
             reach: None,
             is_blocked: false,
+            awaited: Vec::new(),
         });
         let slices = widths.iter().enumerate().filter(|(_, width)| **width > 0).map(|(host, &width)| Slice {
             width,
@@ -120,10 +136,16 @@ impl Model {
             order: OrderId::FIRST,
             backlog: 0.0,
             is_handing_over: false,
+            is_absent: false,
             acknowledged: 0,
         });
-        let array =
-            Array { now: Time::ZERO, hosts: hosts.collect(), slices: slices.collect(), is_counting: false };
+        let array = Array {
+            now: Time::ZERO,
+            hosts: hosts.collect(),
+            slices: slices.collect(),
+            is_counting: false,
+            fill_after: None,
+        };
         let mut model = Model { array, policy: Policy::default(), moves: vec![], noise: ms(20), rng: Rng(1) };
         model.run(4000);
         model
@@ -156,6 +178,10 @@ impl Model {
         self.array.now += STEP;
         let (now, loads) = (self.array.now, self.loads());
         for slice in &mut self.array.slices {
+            if slice.is_absent {
+                (slice.backlog, slice.acknowledged) = (0.0, now.as_millis() as u64);
+                continue;
+            }
             let host = &self.array.hosts[slice.host];
             let is_still = now < host.stopped_until || host.is_blocked;
             let speed = if is_still { 0.0 } else { host.capacity / loads[slice.host] as f64 };
@@ -174,17 +200,19 @@ impl Model {
     }
 
     fn report(&mut self, host: usize) {
-        let own = self.array.slices.iter().enumerate().filter(|(_, it)| it.host == host);
+        let own = self.array.slices.iter().enumerate().filter(|(_, it)| it.host == host && !it.is_absent);
         let claims = own.map(|(slice, it)| {
             let noise = self.noise * (self.rng.roll() % 100) as u32 / 100;
             let lateness = USUAL_LATENESS + noise + Duration::from_secs_f64(it.backlog);
             Claim { slice, order: it.order, lateness: Some(lateness) }
         });
-        let reading = Reading { host: self.array.hosts[host].id, is_ready: true, claims: claims.collect() };
+        let Host { id, ref awaited, .. } = self.array.hosts[host];
+        let reading =
+            Reading { host: id, is_ready: true, claims: claims.collect(), awaited: awaited.clone() };
         self.policy.hear(self.array.now, host as SupplierId, reading);
         for order in self.policy.orders(host as SupplierId).filter(|_| self.array.hosts[host].obeys) {
             let slice = &mut self.array.slices[order.slice];
-            (slice.host, slice.order) = (host, order.order());
+            (slice.host, slice.order, slice.is_absent) = (host, order.order(), false);
             slice.is_handing_over &= order.takeover() == Takeover::AtEdge;
         }
     }
@@ -268,7 +296,7 @@ fn late_reports_of_a_slice_that_has_been_rescued_do_not_move_it_again() {
         model.policy.hear(
             model.array.now,
             0,
-            Reading { host: model.array.hosts[0].id, is_ready: true, claims },
+            Reading { host: model.array.hosts[0].id, is_ready: true, claims, awaited: Vec::new() },
         );
         model.run(200);
     }
@@ -367,6 +395,46 @@ fn a_slice_that_no_supplier_has_samples_for_moves_ever_more_rarely() {
     let mut hosts = Vec::from_iter(model.moves.iter().map(|it| it.to));
     hosts[..3].sort_unstable();
     assert_eq!(hosts, [1, 2, 3, 0]);
+}
+
+#[test]
+fn a_filled_slice_goes_back_to_a_supplier_that_has_samples() {
+    for fill_after in [None, Some(ms(1000))] {
+        let mut model = without_room_to_move();
+        (model.array.fill_after, model.array.slices[0].is_absent) = (fill_after, true);
+        model.run(1000);
+        assert!(!model.array.slices[0].is_absent);
+    }
+}
+
+#[test]
+fn a_fill_lasts_while_all_suppliers_await_samples_and_ends_once_one_has_them() {
+    for fill_after in [None, Some(ms(1000))] {
+        let mut model = without_room_to_move();
+        model.array.hosts.iter_mut().for_each(|host| host.awaited = vec![0]);
+        (model.array.fill_after, model.array.slices[0].is_absent) = (fill_after, true);
+        model.run(100_000);
+        assert!(model.moves.is_empty(), "{:?}", model.moves);
+        model.array.hosts[2].awaited.clear();
+        model.run(500);
+        assert_eq!((model.array.slices[0].is_absent, model.array.slices[0].host), (false, 2));
+    }
+}
+
+#[test]
+fn suppliers_that_cannot_say_when_they_have_samples_seldom_end_a_fill() {
+    for (fill_after, tries) in [(None, 1..2), (Some(ms(1000)), 10..20)] {
+        let mut model = without_room_to_move();
+        model.array.fill_after = fill_after;
+        for host in &mut model.array.hosts {
+            (host.is_blocked, host.reach) = (true, Some([0].into()));
+        }
+        for _ in 0..100 {
+            model.array.slices[0].is_absent = true;
+            model.run(1100);
+        }
+        assert!(tries.contains(&model.moves.len()), "{:?}", model.moves);
+    }
 }
 
 #[test]
