@@ -101,6 +101,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B620](B620-a-filled-slice-stays-zeros.md) | A supplier's slice that had been filled stayed zeros for good | with its test | [test_suppliers.py](../../tests/ingest/test_suppliers.py) | Protocol. Vain tries hold up output |
 | [C621](C621-a-fill-ends-the-supplier.md) | The fill of one slice ended the whole supplier | with its test | [test_suppliers.py](../../tests/ingest/test_suppliers.py) | None |
 | [C622](C622-a-waiting-thread-keeps-its-slice.md) | After `supply` had raised, a thread that waited in `samples` kept its slice | with its test | [test_suppliers.py](../../tests/ingest/test_suppliers.py) | None |
+| [C475](C475-a-drain-with-nobody-to-end-it.md) | One crash during a drain stopped the stream, and an interrupted drain never ended | with its test | [tests.rs](../../crates/protocol/src/controller/steps/membership/tests.rs) | A drain among three nodes is undone if another goes down |
 | [C300](C300-a-lost-snapshot-goes-unnoticed.md) | A lost snapshot could go unnoticed | with its test | [lost.rs](../../crates/sim/tests/main/lost.rs) | None |
 | [F54](F54-heavy-state-on-slowed-nodes.md) | Output was slow for too long when nodes with heavy state slowed down | with its tests | [output_soon_recovers_when_nodes_with_heavy_state_slow_down](../../crates/sim/examples/drift/tests.rs) | None was seen |
 | [C303](C303-a-relay-is-never-asked-for.md) | A source could wait for ever for a relay that it never asked for | with its test | [block.rs](../../crates/protocol/src/client/source/block.rs) | None |

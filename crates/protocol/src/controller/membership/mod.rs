@@ -21,6 +21,7 @@ use std::time::Duration;
 use retune_compiler::NodeId;
 
 use self::detector::FailureDetector;
+use super::deadlines::Waited;
 use crate::model::view::{Profile, Roster};
 use crate::wire::report::NodeReport;
 use crate::{Link, Time, ViewVersion};
@@ -35,6 +36,8 @@ pub struct Membership {
     drain_began: Time,
     /// Since when the drains have waited for room.
     drains_blocked: Option<Time>,
+    /// How long those have waited whose commands have gone.
+    unattended_drain: Waited,
     /// The version of the roster that was made once the draining nodes had handed over their blocks.
     handed_over: ViewVersion,
     /// The same for nodes that are down, but still run.
@@ -50,6 +53,7 @@ impl Membership {
             is_roster_limited: true,
             drain_began: now,
             drains_blocked: None,
+            unattended_drain: Waited::default(),
             handed_over: ViewVersion(0),
             rescued: ViewVersion(0),
         }
@@ -62,6 +66,10 @@ impl Membership {
     /// Every node's last report, even if the node is down or speaks of another run. See also `Observed::report`.
     pub fn reports(&self) -> &BTreeMap<NodeId, NodeReport> {
         &self.reports
+    }
+
+    pub fn unattended_drain(&mut self) -> &mut Waited {
+        &mut self.unattended_drain
     }
 
     pub fn drain_began(&self) -> Time {

@@ -10,6 +10,7 @@ use super::requests::DONE;
 use crate::controller::Controller;
 use crate::controller::callers::admission::{check_room_for_node, room_for_losses};
 use crate::controller::deadlines::Cause;
+use crate::controller::deadlines::Waited;
 use crate::controller::ingest::small_hosts;
 use crate::controller::log::edit;
 use crate::controller::losses::ends::{waiver_after_restart, with_all_writers};
@@ -21,7 +22,7 @@ use crate::controller::membership::failed_disks::failed_disks;
 use crate::controller::membership::hosts::separation_changes;
 use crate::controller::membership::joining::{Joining, judge_join};
 use crate::controller::membership::leaving::{
-    DrainStep, blocked_drains, next_drain_step, selected_nodes, standing_once_forgotten,
+    DrainStep, blocked_drains, next_drain_step, selected_nodes, standing_once_forgotten, wait_of_drain,
 };
 use crate::controller::observed::observed;
 use crate::controller::requests::{Outcome, Pending, wait_for};
@@ -150,6 +151,7 @@ impl Controller {
         self.name_chairs();
         self.clear_doubts();
         self.undo_drains_without_room();
+        self.follow_drains();
         self.review_hosts();
         if let Some(nodes) = small_hosts::leaving(&self.view().roster) {
             self.advance_drain(&nodes).expect("only a node that is up or down can make a drain fail");
@@ -301,6 +303,40 @@ impl Controller {
             }
         }
         Ok(is_done)
+    }
+
+    /// Sees every drain through, or undoes it, whether or not its command still waits.
+    fn follow_drains(&mut self) {
+        let roster = &self.view().roster;
+        let mut nodes = BTreeSet::from_iter(roster.alive().filter(|&it| roster[it].is_draining_on_request()));
+        if !nodes.is_empty() && roster.serving().count() < 2 {
+            let names = self.observed().names(nodes.clone());
+            let why =
+                format!("the drain of {names} was undone, since input needs two nodes and fewer were left");
+            self.undo_drains(&std::mem::take(&mut nodes), &why.into());
+        }
+        for pending in self.callers.pending() {
+            if let Request::Drain { selection, undo: false } = &pending.request {
+                let attended = selected_nodes(self.observed(), selection).unwrap_or_default();
+                nodes.retain(|node| !attended.contains(node));
+            }
+        }
+        self.advance_unattended_drain(&nodes);
+    }
+
+    /// It has the same time as one whose command waits.
+    fn advance_unattended_drain(&mut self, nodes: &BTreeSet<NodeId>) {
+        if nodes.is_empty()
+            || self.advance_drain(nodes).expect("only a node that is up or down can make it fail")
+        {
+            *self.membership.unattended_drain() = Waited::default();
+            return;
+        }
+        let mut waited = std::mem::take(self.membership.unattended_drain());
+        match waited.add(observed!(self), wait_of_drain(self.observed(), nodes)) {
+            Ok(()) => *self.membership.unattended_drain() = waited,
+            Err(why) => self.undo_drains(nodes, &why),
+        }
     }
 
     fn advance_drain(&mut self, nodes: &BTreeSet<NodeId>) -> Result<bool, RequestError> {

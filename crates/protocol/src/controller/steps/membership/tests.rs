@@ -95,6 +95,28 @@ fn a_drained_node_that_restarts_is_not_doubted_but_any_other_is() {
 }
 
 #[test]
+fn a_drain_whose_command_has_gone_ends_by_itself() {
+    let mut cluster = Cluster::new(4).running();
+    cluster.0.drain(&[N0].into()).unwrap();
+    for _ in 0..5 {
+        cluster.report_all();
+        cluster.0.check_members(Duration::ZERO);
+    }
+    assert_eq!(cluster.0.view().roster[N0].state, State::Drained);
+}
+
+#[test]
+fn a_drain_is_undone_once_it_would_leave_one_node() {
+    for (nodes, state) in [(3, State::Up), (4, State::Draining)] {
+        let mut cluster = Cluster::new(nodes).running();
+        cluster.0.drain(&[N0].into()).unwrap();
+        cluster.0.mark_down(N1);
+        cluster.0.check_members(Duration::ZERO);
+        assert_eq!(cluster.0.view().roster[N0].state, state);
+    }
+}
+
+#[test]
 fn a_node_that_returns_from_a_pause_is_doubted_only_for_an_earlier_restart() {
     let mut cluster = Cluster::new(4).running();
     cluster.start(N1, 2);
