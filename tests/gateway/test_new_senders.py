@@ -77,7 +77,11 @@ def test_samples_before_the_first_descriptors_are_real_only_if_the_layout_is_sta
     flags, is_wrong = audit(bed, telescope, end=end)
     before, after = np.split(flags, [at // telescope.stretch])
     assert not is_wrong.any() and flags[:, 2:].all()
-    assert (before[:, :2] == states_layout).all()
+    # The refusal takes back whatever has not been sent on by then.
+    kept = int(before[:, 0].sum())
+    assert (before[:, 1] == states_layout).all() and bool(kept) == states_layout and before[:kept, 0].all()
+    taken_back = Sent(first := kept * telescope.stretch, 0, telescope.sky(first, at)[:, 0])
+    assert first == at or Salvage(bed.folder / "salvage").holds(taken_back).all()
     assert not after[:, 0].any() and after[:, 1].all()
     assert states_layout or all(is_salvaged(bed, telescope, lane, at) for lane in range(2))
     if not states_layout:
