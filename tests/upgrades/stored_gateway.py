@@ -77,7 +77,7 @@ def first_half(site, options):
     wait_for("all heaps", lambda: site.mark("ingested") >= STORED * HEAP)
     time.sleep(2)
     gateway.process.send_signal(signal.SIGTERM)
-    assert gateway.counts()["salvaged"] == len(LATE)
+    assert gateway.counts()["late"] == len(LATE)
     (site.folder / "status.json").write_text(json.dumps(site.status()["run"], indent=1))
 
 

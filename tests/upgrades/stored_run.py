@@ -115,7 +115,7 @@ def etcd(folder, call, **arguments):
     return response.json()
 
 
-def make(archive, options, folder, first_half, second_half):
+def make(archive, options, folder, first_half, second_half, start_again=Site.up):
     site, cluster = Site(folder / "run"), folder / "run/cluster"
     site.folder.mkdir()
     try:
@@ -127,7 +127,7 @@ def make(archive, options, folder, first_half, second_half):
             (site.folder / "etcd.json").write_text(json.dumps({it["key"]: it["value"] for it in entries}))
         site.retune("down --dir cluster")
         shutil.copytree(site.folder, folder / "before", ignore=shutil.ignore_patterns("logs", "etcd?"))
-        site.up()
+        start_again(site)
         second_half(site)
     finally:
         site.close()
