@@ -11,7 +11,7 @@ An independent test of the connectors at 572a65b0 found six wrong results with p
 
 | file | its identity | who checks |
 |---|---|---|
-| DADA or GUPPI | the format, start, rate, band, source and beam | `stretch::recordings` sorts files by it. The format's reader checks the files that are joined, for `feed` too |
+| DADA or GUPPI | the format, start, rate, band, source and beam, and GUPPI's `PKTSTART` | `stretch::recordings` sorts files by it. The format's reader checks the files that are joined, for `feed` too |
 | VDIF, filterbank, `.npy` | none, since they name no observation | only the user joins them, with `feed` |
 | what `read` writes | the run, the output's name and number, and the slice | `Recording::to_file` |
 | what `reprocess` writes | a digest of the release, the program, its settings, the format, and each file that was read or written | `Product::is_made` |

@@ -70,6 +70,20 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A482](A482-a-guppi-file-of-one-block.md) | `reprocess` did not join a last GUPPI file of one block | with its test | [test_files_that_continue.py](../../tests/formats/test_files_that_continue.py) | None |
 | [A484](A484-a-line-moves-by-half-a-channel.md) | `reprocess` moved a line by half a channel | with its test | [test_files_that_continue.py](../../tests/formats/test_files_that_continue.py) | Some recorders' files need `-D frequency` |
 | [A480](A480-resume-after-a-killed-force.md) | `--resume` after a killed `--force` kept the old program's files | with its test | [test_reprocess_resume.py](../../tests/formats/test_reprocess_resume.py) | None |
+| [B623](B623-a-file-under-another-subscription.md) | `read` that continued a file under another subscription threw that one's output away | with its test | [test_files_that_continue.py](../../tests/formats/test_files_that_continue.py) | None. A file that an earlier release began takes the first subscription that continues it, since nothing shows its own |
+| [A633](A633-an-array-behind-the-zeros.md) | After a fill, Python's `Cluster.feed` shifted its input for good | with its test | [test_python_feed.py](../../tests/clients/test_python_feed.py) | A script that skipped the zeros itself must use `source`. One more commit for an array that meets zeros |
+| [C634](C634-a-wrong-array-ends-the-source.md) | `Cluster.feed` with a wrong array ended the running source | with its test | [test_python_feed.py](../../tests/clients/test_python_feed.py) | None |
+| [A624](A624-a-flipped-bit-in-salvage.md) | `dump --salvage` merged a flipped bit, and damage hid all later records | with its test | [salvage.rs](../../crates/formats/tests/main/spead/salvage.rs) | A dump computes the checksums |
+| [A635](A635-a-full-file-lost-a-contradiction.md) | A full salvage file lost the note that a sender contradicts the layout | with its test | [test_unsound_salvage.py](../../tests/gateway/test_unsound_salvage.py) | The file may pass its limit by about 2 MB |
+| [B625](B625-a-burst-between-slow-tokens.md) | `trigger --dump` could not save a burst between two tokens of a slow input | with its test | [test_trigger_of_two_inputs.py](../../tests/clients/test_trigger_of_two_inputs.py) | A slow input's file may have one more token |
+| [A631](A631-stokes-v-as-intensity.md) | A DADA beam of Stokes V said `STATE Intensity` | with its test | [test_true_labels.py](../../tests/formats/test_true_labels.py) | None |
+| [A632](A632-a-dump-with-another-frequency.md) | A dump of an input with no band had the first input's frequency | with its test | [test_true_labels.py](../../tests/formats/test_true_labels.py) | Such a dump needs `-o FILE.npy` |
+| [A626](A626-a-corrected-rate-and-the-start.md) | `reprocess -D sample_rate` left a wrong start | with its test | [test_files_that_continue.py](../../tests/formats/test_files_that_continue.py) | None |
+| [A627](A627-guppi-before-pktstart.md) | `reprocess` split a GUPPI observation whose first block begins before `PKTSTART` | with its test | [test_files_that_continue.py](../../tests/formats/test_files_that_continue.py) | `feed` now checks the time of such files, as it does that of others |
+| [F629](F629-a-silent-close.md) | Python's `close`, `with` and `feed` stood still in silence | with its test | [test_python_feed.py](../../tests/clients/test_python_feed.py) | A timer's thread for each such call |
+| [F630](F630-no-warning-of-touched-state.md) | Python did not warn of tokens from touched state | with its test | [test_lost_input.py](../../tests/storage/test_lost_input.py) | None |
+| [B580](B580-resume-over-a-recording.md) | `reprocess --resume` overwrote a cluster's recording that had taken the place of its own file | with its test | [test_reprocess_resume.py](../../tests/formats/test_reprocess_resume.py) | An output that was changed or copied is refused, and no longer made again |
+| [A581](A581-two-guppi-recordings-are-joined.md) | GUPPI files of another beam or `PKTSTART` were joined, and by `feed` also those of another source | with its test | [test_files_that_continue.py](../../tests/formats/test_files_that_continue.py) | Such files need a `feed` each |
 | [A405](A405-resume-keeps-stale-files.md) | `reprocess --resume` kept a short or stale output | with its test | [test_reprocess_resume.py](../../tests/formats/test_reprocess_resume.py) | `--resume` refuses the files of earlier releases. One more sync for each output |
 | [A466](A466-withheld-tokens-are-published.md) | `reprocess --on-cluster` published withheld tokens as zeros | with its test | [test_reprocess_resume.py](../../tests/formats/test_reprocess_resume.py) | None |
 | [B479](B479-the-file-of-a-forgotten-guest.md) | `read` continued a forgotten guest's file, and threw the new guest's output away | with its test | [test_files_that_continue.py](../../tests/formats/test_files_that_continue.py) | One more key in a provenance |

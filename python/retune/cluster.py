@@ -8,6 +8,7 @@ import shutil
 import signal
 import subprocess
 import tempfile
+import warnings
 import weakref
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
@@ -25,7 +26,7 @@ from retune.labels import Labels, from_native, time_text
 from retune.program import Program
 from retune.streams import Consumer, Source
 from retune.supplying import Part, Samples, supply
-from retune.tokens import as_bytes, conform, find, tokens_by_name
+from retune.tokens import as_bytes, conform, convert, find, token_of, tokens_by_name
 
 
 @dataclass(frozen=True)
@@ -210,11 +211,18 @@ class Cluster:
         """Appends an array to an input, and returns when it is acknowledged. `close` ends the stream.
 
         If the cluster's disks cannot hold it all, this waits for the outputs to be read, by another thread.
+        If zeros have stood in for the input since its last tokens, it warns, and leaves out as much as they cover.
         """
-        with self.source(input) as source:
-            source.send(tokens)
+        # Opening the input ends any source of it, so a wrong array is refused first.
+        array = convert(tokens, token_of(self._client.input_token(input)), input, stream=True)
+        native, first, end = self._client.source_to_append(input, len(array))
+        with Source(input, native, self._client) as source:
+            source.send(array[end - first :])
             if close:
                 source.close()
+        if first < end:
+            problem = f"this array begins at token {first} of {input!r}, and zeros have taken the place of"
+            warnings.warn(f"{problem} {end - first} of its tokens", stacklevel=2)
 
     def give_up(self) -> None:
         """Goes on without the input that has lost both its copies. `Consumer.withheld` lists the tokens that this costs."""

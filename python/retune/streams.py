@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import logging
 import math
+import threading
 import time
 import warnings
 from collections import deque
@@ -106,8 +107,11 @@ class Source:
             if time.monotonic() >= deadline:
                 raise Blocked(self._explain(what))
             if self.position > self.acknowledged == before != warned_at:
-                logging.getLogger("retune").warning(self._explain(what))
+                self._warn(what)
                 warned_at = before
+
+    def _warn(self, what: str) -> None:
+        logging.getLogger("retune").warning(self._explain(what))
 
     def _explain(self, what: str) -> str:
         reasons = "".join(f"; waiting for {reason}" for reason in self._client.waiting_for(STATUS_TIMEOUT))
@@ -116,7 +120,17 @@ class Source:
 
     def close(self) -> None:
         """Flushes, and ends the stream for good."""
-        self._native.close()
+        self._finish(self._native.close)
+
+    def _finish(self, tell_controller: Callable[[], None]) -> None:
+        """Flushes, and makes a call that waits for the controller. It warns of a stall in either."""
+        self.flush()
+        timer = threading.Timer(STALL_SECONDS, self._warn, ["the controller's answer"])
+        timer.start()
+        try:
+            tell_controller()
+        finally:
+            timer.cancel()
 
     def __enter__(self) -> Self:
         return self
@@ -125,7 +139,7 @@ class Source:
         self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
     ) -> None:
         if kind is None:
-            self._native.leave()
+            self._finish(self._native.leave)
 
 
 class Consumer:
@@ -191,6 +205,8 @@ class Consumer:
         if is_withheld:
             warnings.warn("input was lost, so some tokens are zeros; `Consumer.withheld` lists them", stacklevel=3)
         if is_through_state and self.through_state_from is None:
+            problem = f"input was lost, so the tokens from {first} on come from state that has taken in zeros"
+            warnings.warn(f"{problem}; see `Consumer.through_state_from`", stacklevel=3)
             self.through_state_from = first
         self.withheld += withheld
         self.missed += missed

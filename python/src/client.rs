@@ -16,7 +16,7 @@ use retune_formats::parse_time;
 use retune_graph::{Position, Slice};
 use retune_stages::chain::{NoCommonDelays, tracking_before};
 
-use crate::arrays::{Lent, Owned, Token};
+use crate::arrays::{Lent, Owned, Token, token};
 use crate::consumer::Consumer;
 use crate::labels::{Labels, labels};
 use crate::program::{Loaded, table_tokens};
@@ -152,6 +152,16 @@ impl Client {
     ) -> PyResult<Source> {
         let options = SourceOptions { host, ..part_options(range, ranges) };
         wait(py, self.0.source(input, options)).map(Source::new)
+    }
+
+    fn input_token(&self, py: Python<'_>, input: &str) -> PyResult<Token> {
+        wait(py, async { Ok(token(retune_client::find_input(&*self.0.graph().await?, input)?.1)) })
+    }
+
+    /// With the start and end of the tokens that zeros have stood in for.
+    fn source_to_append(&self, py: Python<'_>, input: &str, count: u64) -> PyResult<(Source, u64, u64)> {
+        let (source, covered) = wait(py, retune_client::source_to_append(&self.0, input, count))?;
+        Ok((Source::new(source), covered.start, covered.end))
     }
 
     fn supplier(

@@ -79,8 +79,8 @@ impl Frames {
 
 impl Source {
     pub fn new(mut source: retune_client::Source) -> Source {
-        // Until a source has chosen where it begins, it counts nothing as acknowledged.
-        source.seek(source.position()).expect("it has sent nothing");
+        // Until a source has chosen where it begins, it counts nothing as acknowledged. This fails only if it has chosen.
+        _ = source.seek(source.position());
         let (receipts, position) = (source.receipts(), source.position().into());
         let strays = source.strays().iter().map(|stray| (stray.start, stray.end)).collect();
         let (token, (unsent_since, watcher)) = (token(source.shape()), watch::channel(None));

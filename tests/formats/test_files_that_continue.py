@@ -15,6 +15,7 @@ from files_kit import (
     vdif_frames,
     voltages,
 )
+from testbed import eventually, require
 
 REPROCESS = "reprocess p.toml {} --output out_x=out/{{name}}.npy"
 
@@ -104,6 +105,18 @@ def test_a_guppi_file_of_one_block_is_joined(tmp_path, first_blocks):
     assert_each_has_its_own(shell, "g.0001.raw g.0000.raw", {"g.0000": values})
 
 
+@pytest.mark.parametrize("keys", [{"PKTSTART": 64}, {"BEAM": 1}, {"SRC_NAME": "'Crab'"}], ids=str)
+def test_guppi_files_of_two_recordings_are_not_joined(bed, keys):
+    shell, values = Shell.of_cluster(bed), {name: voltages(64, 1, 2, 4, 2) for name in "ab"}
+    copying(bed.folder, {"x": "ci8[antenna=1, pol=2, channel=4]"})
+    shell.write("a.raw", [guppi_block(values["a"][it:][:32], it) for it in (0, 32)])
+    shell.write("b.raw", [guppi_block(values["b"][it:][:32], 64 + it, **keys) for it in (0, 32)])
+    assert_each_has_its_own(shell, "a.raw b.raw", values)
+    shell.does("submit p.toml")
+    succeeded, said = shell.tries("feed x --from a.raw --from b.raw")
+    assert not succeeded and "another SRC_NAME, BEAM or PKTSTART" in said
+
+
 def channelised(shell, name, **keys):
     shell.write(name, dada(voltages(64, 8, 2, 2), NPOL=2, NCHAN=8, ORDER="TFP", BW=8, FREQ=1400, **keys))
     return f"reprocess {PROGRAMS}/channelised.toml -Dantennas=1 -Dchannels=8 -Dbeams=1 -Dintegrate=4 -Dbandwidth=8e6 {name}"
@@ -118,11 +131,12 @@ def test_channels_keep_their_frequencies_in_any_order(tmp_path, order):
 
 def test_a_rate_that_is_given_places_a_later_file_in_time(tmp_path):
     shell, starts = Shell(tmp_path), []
-    for interval, rate in [(1, ""), (4, "-Dsample_rate=1e6")]:
+    for interval, rate in [(1, ""), (4, "-Dsample_rate=1e6"), (None, "-Dsample_rate=1e6")]:
         line = channelised(shell, "a.dada", TSAMP=interval, OBS_OFFSET=32 * 10**6)
+        shell.write("a.dada", (tmp_path / "a.dada").read_bytes().replace(b"TSAMP None", b"#         "))
         shell.does(f"{line} {rate} --output beams=b.dada --force")
         starts.append(read_dada(tmp_path / "b.dada")[0]["UTC_START"])
-    assert starts == ["2024-03-01-12:00:01"] * 2
+    assert starts == ["2024-03-01-12:00:01"] * 3
 
 
 def test_a_recording_is_not_taken_for_a_pattern(tmp_path):
@@ -153,3 +167,38 @@ def test_read_continues_only_the_file_of_the_same_output_of_that_name(bed):
     shell.does("read out_x --to scan.npy")
     assert "output_number = 0\n" in provenance.read_text()
     assert np.array_equal(shell.load("scan.npy"), values)
+
+
+def test_a_file_that_goes_on_under_another_subscription_confirms_nothing_that_is_held_for_that(bed):
+    shell, values = Shell.of_cluster(bed), voltages(6400)
+    copying(bed.folder, {"x": "i8"})
+    shell.does("submit p.toml --subscription default --subscription archive")
+    reader = bed.processes["read"] = shell.start("read out_x --to a.npy --subscription archive")
+    bed.cluster.feed("x", values[:3200])
+
+    def confirmed():
+        return {it["name"]: it["confirmed"] for it in bed.cluster.status()["run"]["subscriptions"]}
+
+    require(eventually(lambda: confirmed()["archive"] == 3200, 30), "the file to have the first half")
+    reader.kill()
+    reader.wait()
+    bed.cluster.feed("x", values[3200:], close=True)
+    succeeded, said = shell.tries("read out_x --to a.npy")
+    assert not succeeded and "give --subscription archive" in said
+    assert np.array_equal(shell.output("out_x"), values)
+
+    shell.does("read out_x --to a.npy --subscription new")
+    assert np.array_equal(shell.load("a.npy"), values)
+
+
+def test_guppi_files_that_begin_before_pktstart_are_joined_and_have_their_time(tmp_path):
+    shell, values = Shell(tmp_path), voltages(32 * 6, 1, 2, 8, 2)
+    blocks = [guppi_block(values[32 * it :][:32], 3200 + 32 * it, PKTSTART=3210) for it in range(6)]
+    shell.write("g.0000.raw", blocks[:3])
+    shell.write("g.0001.raw", blocks[3:])
+    line = channelised(shell, "a.dada").replace("a.dada", "g.0001.raw g.0000.raw")
+    shell.does(f"{line} -Dorder=rising --output beams=out/{{name}}.dada")
+    (path,) = (tmp_path / "out").glob("*.dada")
+    keys, samples = read_dada(path)
+    assert len(samples) == len(values) // 4 * int(keys["RESOLUTION"])
+    assert (keys["UTC_START"], keys["PICOSECONDS"]) == ("2023-02-25-00:59:59", "999990000000")

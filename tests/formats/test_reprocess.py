@@ -30,11 +30,15 @@ def record(shell):
     return beams
 
 
+def all_files(folder):
+    return {str(it.relative_to(folder)): it.read_bytes() for it in folder.rglob("*") if it.is_file()}
+
+
 def files(folder):
-    """All but the provenance of a file that is there."""
-    paths = {it for it in folder.rglob("*") if it.is_file()}
-    paths -= {it.with_name(f".{it.name}.retune") for it in paths}
-    return {str(it.relative_to(folder)): it.read_bytes() for it in paths}
+    """All but the provenance that `reprocess` has written for a file that is there."""
+    found = all_files(folder)
+    beside = {str(Path(it).with_name(f".{Path(it).name}.retune")) for it in found}
+    return {name: it for name, it in found.items() if not (name in beside and it.startswith(b"reprocessed"))}
 
 
 @pytest.mark.parametrize("where", ["", "--on-cluster"])
@@ -61,9 +65,9 @@ def test_it_leaves_a_busy_cluster_alone(bed):
     shell = Shell.of_cluster(bed)
     record(shell)
     run = shell.does(f"submit {PROGRAM}").split()[1]
-    before = files(shell.folder / "out")
+    before = all_files(shell.folder / "out")
     assert not shell.tries(f"reprocess {PROGRAM} {BOTH} --output beams=out/{{name}}.npy --on-cluster")[0]
-    assert files(shell.folder / "out") == before
+    assert all_files(shell.folder / "out") == before
     shell.does(f"stop --run {run}")
 
 
@@ -113,10 +117,10 @@ def test_a_mistake_is_refused_before_anything_is_written(tmp_path, words, reason
     shell.write("twin.dada", dada(more, NANT=2, SOURCE="Vela"))
     shell.write("after_a_gap.dada", dada(more, NANT=2, SOURCE="Vela", OBS_OFFSET=40_000))
     shell.write("mirrored.dada", dada(more, NANT=2, BW=-1))
-    before = files(tmp_path)
+    before = all_files(tmp_path)
     succeeded, said = shell.tries(f"reprocess {PROGRAM} {words}")
     assert not succeeded and reason in said
-    assert files(tmp_path) == before
+    assert all_files(tmp_path) == before
 
 
 def test_recordings_that_begin_together_stay_apart_and_those_that_follow_are_joined(tmp_path):

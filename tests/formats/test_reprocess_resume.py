@@ -49,8 +49,16 @@ def test_it_makes_again_whatever_would_be_otherwise(made):
     assert np.array_equal(resumed("b.dada -D gain=2.0"), 4 * values)
     record(shell, "b.dada", -values[100:], OBS_OFFSET=400)
     assert np.array_equal(resumed("b.dada -D gain=2.0")[100:], -4 * values[100:])
-    np.save(shell.folder / "out/a.npy", values[:5])
+    (shell.folder / "out/a.npy").unlink()
     assert len(resumed("b.dada -D gain=2.0")) == 200
+
+
+def test_it_neither_keeps_nor_overwrites_a_file_that_has_taken_the_place_of_its_own(made):
+    shell, values = made
+    np.save(shell.folder / "out/a.npy", values[:5])
+    succeeded, said = shell.tries(f"{LINE} --resume")
+    assert not succeeded and "a.npy already exists" in said
+    assert np.array_equal(shell.load("out/a.npy"), values[:5])
 
 
 def test_it_keeps_no_old_file_that_a_forced_command_did_not_get_to(made):

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 from astropy.time import Time
+from burst_kit import PROGRAMS
 from files_kit import Shell, copying, dada, filterbank, guppi_block, read_dada, vdif_frames, voltages
 
 import retune
@@ -133,3 +134,27 @@ def test_times_of_commands_count_a_leap_second(bed):
     shell.does("feed x --from x.npy --close")
     shell.does("dump --from 2017-01-01T00:00:00Z --to 640 -o dump.npy")
     assert shell.load("dump.npy")[0, 0] == 310
+
+
+@pytest.mark.parametrize(("part", "state"), [(0, "Intensity"), (3, "Other")])
+def test_only_stokes_i_is_called_intensity(bed, part, state):
+    shell = Shell.of_cluster(bed)
+    shell.does(f"submit {PROGRAMS}/stokes.toml -D antennas=2 -D channels=16 -D beams=1 -D integrate=4")
+    bed.cluster.feed("antennas", voltages(4096, 2, 2, 2), close=True)
+    shell.does(f"read beams --slice stokes={part} --to beam.dada")
+    assert read_dada(bed.folder / "beam.dada")[0]["STATE"] == state
+
+
+def test_an_input_with_no_band_is_not_dumped_with_the_frequency_of_the_first(bed):
+    shell, token = Shell.of_cluster(bed), "ci8[antenna=2]"
+    bands = {"high": 1400e6, "low": 600e6}
+    inputs = {it: f'{{ token = "{token}", band = {{ middle = {bands[it]}, width = 1e6 }} }}' for it in bands}
+    copying(bed.folder, inputs | {"other": token}, "sample_rate = 1e6")
+    shell.does("submit p.toml --keep 100")
+    for name in [*inputs, "other"]:
+        bed.cluster.feed(name, voltages(640, 2, 2))
+    succeeded, said = shell.tries("dump other --from 0 --to 320 -o other.dada")
+    assert not succeeded and ".npy" in said and not list(bed.folder.glob("other.dada*"))
+    shell.does("dump other --from 0 --to 320 -o other.npy")
+    shell.does("dump low --from 0 --to 320 -o low.dada")
+    assert read_dada(bed.folder / "low.dada")[0]["FREQ"] == "600"

@@ -130,6 +130,9 @@ def test_state_goes_on_over_zeros_and_the_reference_gives_the_recording(bed):
     lose(bed, "n0", "n1", is_replaced=False)
     assert eventually(lambda: of_run(bed, "losses"), 20)
     bed.cluster.feed("antennas", samples[len(samples) // 2 :], close=True)
+    late = bed.cluster.read("peaks", subscription="late", start=70)
+    with pytest.warns(UserWarning, match="from 70 on come from state that has taken in zeros"):
+        late.all()
     told = site.retune("read peaks --to peaks.npy")
     assert "withheld tokens" in told and "come from state that has taken in zeros" in told
 

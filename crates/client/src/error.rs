@@ -41,6 +41,11 @@ pub enum Error {
     #[error("{} holds other output of this run, which may not be readable again", .0.display())]
     FileHoldsOtherOutput(std::path::PathBuf),
     #[error(
+        "{} was read under the subscription `{own}`, so to go on under `{given}` would discard output that is held for that",
+        path.display()
+    )]
+    FileOfOtherSubscription { path: std::path::PathBuf, own: String, given: String },
+    #[error(
         "`{output}` has ended, and none of its {tokens} tokens is left for the subscription `{subscription}`"
     )]
     NothingToRead { output: String, subscription: String, tokens: u64 },

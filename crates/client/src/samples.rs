@@ -83,7 +83,7 @@ impl Samples {
     /// The `-D` settings that a program lacks to agree with the files' headers, if their first token is put at `first`.
     pub fn corrections(&self, program: &Stated, first: u64) -> Vec<String> {
         let Some(contents) = self.contents() else { return Vec::new() };
-        program.corrections(contents.stated, i128::from(first) - i128::from(contents.tokens_since_start))
+        program.corrections(contents.stated, i128::from(first) - contents.tokens_since_start)
     }
 
     /// What the headers of a telescope's files say.

@@ -86,7 +86,7 @@ fn tuning(graph: &Graph, input: StreamId, observation: &Observation) -> Option<(
     let first = graph.inputs[0].stream;
     match graph[input].band {
         Some(band) => Some((if input == first { observation.frequency } else { band.middle }, band.sideband)),
-        None => graph[first].band.is_none().then_some((observation.frequency, Sideband::Upper)),
+        None => graph.is_tuned(input).then_some((observation.frequency, Sideband::Upper)),
     }
 }
 

@@ -48,6 +48,8 @@ pub(crate) struct Spectra {
     /// Polarisations or Stokes parameters.
     pub products: usize,
     pub is_stokes: bool,
+    /// Whether they are Stokes parameters of which the first is not I.
+    pub lacks_intensity: bool,
     pub channels: usize,
     /// The middle of the first channel, and the step to the next, in hertz.
     pub frequency: f64,
@@ -144,6 +146,7 @@ impl FileSet {
             beams: if matches!(axes[0], "pol" | "stokes" | CHANNEL) { 1 } else { shape.axes[0].len },
             products,
             is_stokes: axes.contains(&"stokes"),
+            lacks_intensity: shape.axis("stokes").is_some_and(|axis| region[axis].start > 0),
             channels: channels.len(),
             frequency: band.frequency(channels[0]),
             frequency_step: if is_falling { -band.width } else { band.width },

@@ -26,7 +26,8 @@ pub struct Contents {
     pub token_bytes: usize,
     /// Its rate is that of tokens. Its start is that of the token `tokens_since_start` before the first.
     pub stated: Stated,
-    pub tokens_since_start: u64,
+    /// It is negative if the recorder began early.
+    pub tokens_since_start: i128,
     /// The name of what was observed.
     pub source_name: Option<String>,
     /// A name on which all files of the observation agree, and which of that observation's tokens is our first.

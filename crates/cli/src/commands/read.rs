@@ -170,6 +170,9 @@ fn with_remedy(error: Error) -> Report {
         Error::FileExists(_) | Error::FileHoldsOtherOutput(_) => {
             "name another file, or add --force to overwrite it"
         }
+        Error::FileOfOtherSubscription { ref own, .. } => {
+            return miette!(help = format!("give --subscription {own}"), "{error}");
+        }
         Error::NothingToRead { .. } => {
             "output is gone once it has been read; add --force to accept an empty result"
         }

@@ -10,6 +10,7 @@
 //! Zeros that stood in for the source take the place of its samples, and move none. So a file is appended to what
 //! the source itself has sent, and as much of it is left out as the zeros cover.
 
+mod array;
 mod close;
 mod digests;
 mod flags;
@@ -29,6 +30,7 @@ use retune_protocol::{Content, Source as StateMachine};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 
+pub use self::array::source_to_append;
 use self::close::FlaggedSlice;
 pub use self::close::close_input;
 pub use self::flags::Flags;

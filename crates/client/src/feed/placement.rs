@@ -38,6 +38,15 @@ impl Holdings {
         let before = |end, zeros: &Range<u64>| if zeros.end == end { zeros.start } else { end };
         self.log.finished_end().unwrap_or(0).clamp(self.filled.iter().rfold(self.extent, before), self.extent)
     }
+
+    /// The same, as the place of what is appended. It fails if the zeros may cover the rest of an interrupted file.
+    pub fn next_start(&self) -> Result<u64> {
+        let start = self.end_of_samples();
+        if start < self.extent && self.log.has_unfinished() && self.log.end() > Some(start) {
+            return Err(Error::UnknownStart { at: start });
+        }
+        Ok(start)
+    }
 }
 
 #[derive(Debug)]
@@ -191,10 +200,7 @@ impl Placer {
 
     /// Refuses a new file whose first token may not belong after the slice's last.
     fn check_appendable(&self, held: &Holdings) -> Result<()> {
-        let start = held.end_of_samples();
-        if start < held.extent && held.log.has_unfinished() && held.log.end() > Some(start) {
-            return Err(Error::UnknownStart { at: start });
-        }
+        let start = held.next_start()?;
         let threads = self.samples.threads();
         if held.log.has_other_threads(&threads) {
             return Err(Error::OtherThreads { threads, at: start });

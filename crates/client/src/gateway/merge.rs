@@ -50,6 +50,8 @@ pub struct SalvageMerge {
     pub undescribed_packets: u64,
     /// The packets that the gateway could not decode, whatever their time.
     pub undecoded_packets: u64,
+    /// The stretches of the files that fail their checksums, whatever their time.
+    pub damaged_stretches: u64,
     /// The packets that are of another run or input.
     pub foreign_packets: u64,
     /// How many of the last tokens have no flags yet, and so are left as they are.
@@ -123,6 +125,7 @@ impl SalvageMerge {
             is_layout_stated,
             undescribed_packets: 0,
             undecoded_packets: 0,
+            damaged_stretches: 0,
             foreign_packets: 0,
             unflagged_tokens: 0,
             is_released: false,
@@ -138,12 +141,15 @@ impl SalvageMerge {
         }
         let read = move || {
             for path in files {
-                salvage::read(&path, |sender, datagram| merge.add(sender, datagram, stream, &tokens))?;
+                let add = |sender, datagram: &[u8]| merge.add(sender, datagram, stream, &tokens);
+                merge.damaged_stretches += salvage::read(&path, add)?;
             }
+            // What is damaged may have been the note of any sender's contradiction.
+            let may_contradict =
+                |sender| merge.damaged_stretches > 0 || merge.contradictors.contains(&sender);
             for patch in merge.patches.values_mut() {
                 patch.is_doubted &= patch.case.is_none_or(|it| !merge.acquitted.contains(&it));
-                patch.is_doubted |=
-                    patch.undescribed_sender.is_some_and(|it| merge.contradictors.contains(&it));
+                patch.is_doubted |= patch.undescribed_sender.is_some_and(may_contradict);
             }
             Ok(merge)
         };

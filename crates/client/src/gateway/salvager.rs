@@ -10,7 +10,7 @@ use std::sync::atomic::{
     AtomicBool, AtomicU64,
     Ordering::{Acquire, Relaxed, Release},
 };
-use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::sync::{Arc, OnceLock};
 use std::thread::{Builder, JoinHandle};
 use std::time::{Duration, Instant, UNIX_EPOCH};
@@ -32,7 +32,9 @@ use crate::{Error, Result};
 const MAX_BATCH: usize = 256;
 /// A file that is full is offered no samples for this long, since copying them would take the stream's processor time.
 const FULL_INTERVAL: Duration = Duration::from_millis(10);
-/// With more senders than this that contradict the layout, some are noted twice.
+/// A note that could not be written is tried again so often.
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// With more senders than this that contradict the layout, some are noted twice, and their notes are ordinary packets.
 const MAX_CONTRADICTORS: usize = 1 << 14;
 
 const TOO_SLOW: &str = "its disk is too slow";
@@ -63,6 +65,7 @@ pub(super) struct Salvager {
     first_case: u64,
     /// The senders whose contradictions have been noted.
     contradictors: HashSet<SocketAddr>,
+    has_too_many_contradictors: bool,
     is_queue_limited: bool,
     full_until: Duration,
 }
@@ -74,6 +77,9 @@ struct Queued {
     /// The packet is at least this long.
     bytes: usize,
     encode: Box<dyn FnOnce() -> Vec<u8> + Send>,
+    /// Whether it is the note of a contradiction. Without that, samples that the file has already would pass for real.
+    /// So no limit keeps it out, and no error is final for it.
+    is_note: bool,
 }
 
 type Record = (Arrival, Vec<u8>);
@@ -146,14 +152,14 @@ impl Salvager {
             fragments: 0,
             first_case: rand::random(),
             contradictors: HashSet::new(),
+            has_too_many_contradictors: false,
             is_queue_limited: true,
             full_until: Duration::ZERO,
         }
     }
 
     pub fn save_datagram(&mut self, arrival: Arrival, datagram: &[u8], spare_bytes: usize) {
-        let datagram = datagram.to_vec();
-        self.save(Queued { arrival, bytes: datagram.len(), encode: Box::new(|| datagram) }, spare_bytes);
+        self.save(Queued::datagram(arrival, datagram.into()), spare_bytes);
     }
 
     /// Whether samples would be lost now. A file that was full a moment ago is taken to be so still.
@@ -172,7 +178,7 @@ impl Salvager {
     fn save(&mut self, packet: Queued, spare_bytes: usize) {
         let problem = if packet.bytes > MAX_DATAGRAM_BYTES {
             "a datagram is too long for it"
-        } else if self.is_backed_up(spare_bytes) {
+        } else if !packet.is_note && self.is_backed_up(spare_bytes) {
             TOO_SLOW
         } else {
             self.file.queued_bytes.fetch_add(packet.footprint(), Relaxed);
@@ -226,7 +232,7 @@ impl Salvager {
             self.fragments += 1;
             let (samples, index) = (kept.slice_ref(bytes), self.fragments);
             let encode = Box::new(move || Fragment { bytes: &samples, ..fragment }.encode(index));
-            self.save(Queued { arrival, bytes: bytes.len(), encode }, spare_bytes);
+            self.save(Queued { arrival, bytes: bytes.len(), encode, is_note: false }, spare_bytes);
         }
     }
 
@@ -239,11 +245,13 @@ impl Salvager {
     pub fn save_contradiction(&mut self, arrival: Arrival, spare_bytes: usize) {
         if self.contradictors.len() >= MAX_CONTRADICTORS {
             self.contradictors.clear();
+            self.has_too_many_contradictors = true;
         }
         if self.contradictors.insert(arrival.sender) {
             self.fragments += 1;
             let note = Contradiction { stream: self.file.options.stream }.encode(self.fragments);
-            self.save_datagram(arrival, &note, spare_bytes);
+            let is_note = !self.has_too_many_contradictors;
+            self.save(Queued { is_note, ..Queued::datagram(arrival, note) }, spare_bytes);
         }
     }
 
@@ -277,6 +285,10 @@ impl Salvager {
 }
 
 impl Queued {
+    fn datagram(arrival: Arrival, datagram: Vec<u8>) -> Queued {
+        Queued { arrival, bytes: datagram.len(), encode: Box::new(|| datagram), is_note: false }
+    }
+
     /// The memory that it takes, with what is needed to encode it.
     fn footprint(&self) -> u64 {
         (self.bytes + size_of::<Queued>() + size_of::<Fragment>()) as u64
@@ -306,42 +318,66 @@ impl SalvageFile {
 
     /// An error costs only its own batch, since the operator may make room at any time.
     fn keep_writing(&self, records: &Receiver<Queued>, written: Sender<Written>) {
-        let mut open: Option<OpenFile> = None;
-        while let Some(first) = self.next_record(records) {
-            let queued = Vec::from_iter([first].into_iter().chain(records.try_iter()).take(MAX_BATCH));
+        let (mut open, mut notes, mut has_ended) = (None, Vec::new(), false);
+        while !has_ended {
+            let retry_after = if notes.is_empty() { Duration::MAX } else { RETRY_INTERVAL };
+            let first =
+                records.recv_timeout(if self.is_full.load(Relaxed) { FULL_INTERVAL } else { retry_after });
+            has_ended = matches!(first, Err(RecvTimeoutError::Disconnected));
+            let mut queued = Vec::from_iter(first.into_iter().chain(records.try_iter()).take(MAX_BATCH));
             let batch_bytes = queued.iter().map(Queued::footprint).sum();
-            self.leave_if_displaced(&mut open);
-            let mut file_bytes = open.as_ref().map_or(0, |it| it.bytes).max(HEADER_BYTES);
-            let (max_bytes, why) = self.limit(file_bytes);
-            let mut batch = Vec::new();
-            for Queued { arrival, bytes, encode } in queued {
-                let datagram = (file_bytes + bytes as u64 <= max_bytes).then(encode);
-                file_bytes += RECORD_BYTES + datagram.as_ref().map_or(bytes, Vec::len) as u64;
-                match datagram.filter(|_| file_bytes <= max_bytes) {
-                    Some(datagram) => batch.push((arrival, datagram)),
-                    None => self.lose(1, why),
+            notes.extend(queued.extract_if(.., |it| it.is_note).map(|it| (it.arrival, (it.encode)())));
+            // By themselves, since they may fit where a batch does not.
+            if !notes.is_empty() {
+                self.leave_if_displaced(&mut open);
+                match self.write(&mut open, &notes, &written) {
+                    Ok(()) => notes.clear(),
+                    Err(error) if has_ended => self.lose(notes.len() as u64, &error.to_string()),
+                    Err(_) => {}
                 }
             }
-            self.is_full.store(file_bytes > max_bytes, Release);
-            let mut outcome = self.append(&mut open, &batch);
-            // It may have been copied just before the write. A packet that is saved twice does no harm.
-            if self.leave_if_displaced(&mut open) {
-                outcome = self.append(&mut open, &batch);
-            }
-            match outcome {
-                Ok(file) => _ = written.send((file, batch.len() as u64)),
-                Err(error) => self.lose(batch.len() as u64, &error.to_string()),
+            if queued.is_empty() {
+                self.is_full.store(false, Relaxed);
+            } else {
+                self.leave_if_displaced(&mut open);
+                let batch = self.as_many_as_fit(queued, open.as_ref().map_or(0, |it| it.bytes));
+                if let Err(error) = self.write(&mut open, &batch, &written) {
+                    self.lose(batch.len() as u64, &error.to_string());
+                }
             }
             self.queued_bytes.fetch_sub(batch_bytes, Relaxed);
         }
     }
 
-    fn next_record(&self, records: &Receiver<Queued>) -> Option<Queued> {
-        let soon = self.is_full.load(Relaxed).then(|| records.recv_timeout(FULL_INTERVAL).ok());
-        soon.flatten().or_else(|| {
-            self.is_full.store(false, Relaxed);
-            records.recv().ok()
-        })
+    /// The others are lost.
+    fn as_many_as_fit(&self, queued: Vec<Queued>, file_bytes: u64) -> Vec<Record> {
+        let mut file_bytes = file_bytes.max(HEADER_BYTES);
+        let (max_bytes, why) = self.limit(file_bytes);
+        let mut batch = Vec::new();
+        for Queued { arrival, bytes, encode, .. } in queued {
+            let datagram = (file_bytes + bytes as u64 <= max_bytes).then(encode);
+            file_bytes += RECORD_BYTES + datagram.as_ref().map_or(bytes, Vec::len) as u64;
+            match datagram.filter(|_| file_bytes <= max_bytes) {
+                Some(datagram) => batch.push((arrival, datagram)),
+                None => self.lose(1, why),
+            }
+        }
+        self.is_full.store(file_bytes > max_bytes, Release);
+        batch
+    }
+
+    fn write(
+        &self,
+        open: &mut Option<OpenFile>,
+        batch: &[Record],
+        written: &Sender<Written>,
+    ) -> io::Result<()> {
+        let mut outcome = self.append(open, batch);
+        // It may have been copied just before the write. A packet that is saved twice does no harm.
+        if self.leave_if_displaced(open) {
+            outcome = self.append(open, batch);
+        }
+        outcome.map(|file| _ = written.send((file, batch.len() as u64)))
     }
 
     /// Lets go of a file that has been deleted, replaced or cut, since a write to it would succeed and save nothing.

@@ -212,6 +212,11 @@ impl FeedLog {
         self.newest = self.end().map_or(Newest::Unknown, |end| Newest::Finished { end });
     }
 
+    /// Something that is no file has ended at this token, among zeros, so whatever comes next begins there.
+    pub fn finish_at(&mut self, end: u64) {
+        self.newest = Newest::Finished { end };
+    }
+
     /// Something else is sent, after which no file can be resumed.
     pub fn abandon(&mut self) {
         if self.has_unfinished() {

@@ -144,6 +144,7 @@ impl Recording {
         let (run, graph) = client.run().await?;
         let client = &client.for_run(run);
         let (run, slice) = (run.to_string(), options.slice.clone());
+        let subscription = options.subscription.clone();
         let target = Target::new(&graph, output, &slice, path, format)?;
         let (number, _) = find_output(&graph, output)?;
         // The provenance of the first file stands for all.
@@ -152,6 +153,7 @@ impl Recording {
             run: run.clone(),
             output: output.into(),
             output_number: Some(number),
+            subscription: None,
             first,
             slice: slice.clone(),
             fingerprint: None,
@@ -175,6 +177,7 @@ impl Recording {
             Some(found) if is_ours(&found) => {
                 let tokens = target.resume_point(&locks, found.first, found.synced.as_ref())?;
                 options.from = Some(found.first + tokens);
+                check_subscription(client, path, &found, number, &options)?;
                 let earlier = (found.first, found.heard.unwrap_or_default());
                 let consumer = client.consumer_continuing(output, options, Some(earlier)).await?;
                 (consumer, target.resume(&locks, &found, tokens)?, found)
@@ -194,6 +197,7 @@ impl Recording {
             }
         };
         (provenance.output_number, provenance.synced) = (Some(number), sink.synced()?);
+        provenance.subscription = Some(subscription);
         provenance.write(path)?;
         let first = provenance.first;
         provenance.fingerprint.take_if(|_| consumer.position() == first);
@@ -348,6 +352,23 @@ impl Recording {
         note_fills(&consumer, &mut provenance).await?.into_iter().try_for_each(&mut report)?;
         outcome.map(|()| ControlFlow::Break(consumer.position()))
     }
+}
+
+/// To go on with a file confirms all that it has. Under another subscription, that would be output which its own reader lacks.
+fn check_subscription(
+    client: &Client,
+    path: &Path,
+    found: &Provenance,
+    output: usize,
+    ConsumerOptions { subscription, from, .. }: &ConsumerOptions,
+) -> Result<()> {
+    let Some(own) = found.subscription.clone().filter(|it| it != subscription) else { return Ok(()) };
+    let view = client.view();
+    let other = view.subscriptions.iter().find(|it| it.name == *subscription && it.output == output);
+    if other.is_some_and(|it| Some(it.confirmed) < *from) {
+        return Err(Error::FileOfOtherSubscription { path: path.into(), own, given: subscription.clone() });
+    }
+    Ok(())
 }
 
 /// Returns once a later recording is sure to go on after all that `sink` has taken, which may then be confirmed.

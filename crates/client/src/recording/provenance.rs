@@ -26,6 +26,8 @@ pub(super) struct Provenance {
     pub output: String,
     /// The output's number, since a run may use a name again. Earlier releases did not write it.
     pub output_number: Option<usize>,
+    /// The one that the file's tokens were last confirmed for. Earlier releases did not write it.
+    pub subscription: Option<String>,
     /// The number of the file's first token.
     pub first: u64,
     pub slice: Slice,

@@ -141,7 +141,7 @@ impl Reader {
             tokens: (bytes.end - bytes.start) / self.token_bytes,
             token_bytes: self.token_bytes as usize,
             stated,
-            tokens_since_start: bytes.start / self.token_bytes,
+            tokens_since_start: (bytes.start / self.token_bytes).into(),
             source_name: first.and_then(|it| it.observed.source.clone()),
             place: Some((stated.observation_name(), bytes.start / self.token_bytes)),
             stretch: self.stretch(),

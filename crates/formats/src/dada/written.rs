@@ -59,7 +59,7 @@ pub(crate) fn beam_header(spectra: &Spectra, beam: usize, first: u64, count: u64
     let (channels, step) = (spectra.channels as f64, spectra.frequency_step);
     let state = match (spectra.is_stokes, spectra.products) {
         _ if spectra.elem.is_complex() => "Analytic",
-        (_, 1) => "Intensity",
+        (_, 1) if !spectra.lacks_intensity => "Intensity",
         (false, 2) => "PPQQ",
         (true, 4) => "Stokes",
         // With no STATE at all, dspsr would take these powers for voltages.

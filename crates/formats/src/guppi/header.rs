@@ -92,6 +92,11 @@ impl Header {
         self.text("SRC_NAME").ok().flatten().map(String::from)
     }
 
+    /// What tells two recordings apart whose blocks have one format.
+    pub fn identity(&self) -> Result<String, Problem> {
+        Ok(format!("{:?}", (self.source_name(), self.text("BEAM")?, self.count("PKTSTART")?.unwrap_or(0))))
+    }
+
     pub fn number(&self, key: &str) -> Result<Option<f64>, Problem> {
         let parse = |text: &str| match text.replace('D', "E").parse::<f64>() {
             Ok(number) if number.is_finite() => Ok(number),

@@ -52,6 +52,8 @@ struct Block {
 struct Scan {
     format: Option<Format>,
     source_name: Option<String>,
+    /// That of each file's first block. A recorder may copy the next scan's keys into later ones.
+    identity: Option<String>,
     blocks: Vec<Block>,
     notes: Vec<String>,
 }
@@ -65,6 +67,9 @@ impl Scan {
             self.source_name = self.source_name.take().or_else(|| header.source_name());
             if let Some(keys) = self.format.get_or_insert_with(|| format.clone()).difference(&format) {
                 return unfit(format!("its block at byte {start} has another {keys} than the first block"));
+            }
+            if start == 0 && *self.identity.get_or_insert(header.identity()?) != header.identity()? {
+                return unfit("it has another SRC_NAME, BEAM or PKTSTART than the first file");
             }
             expect_token(&format.token(), shape)?;
             let offset = start + header.bytes()?;
@@ -117,12 +122,12 @@ impl Reader {
         let is_inverted = reader.format.bandwidth.map(|it| it < 0.0);
         let since_start = reader.place_blocks(paths.len())?;
         let (holes, mut stated) = (reader.holes(), reader.format.stated);
-        let place = since_start.map(|it| (stated.observation_name(), it));
+        let place = since_start.and_then(|it| Some((stated.observation_name(), it.try_into().ok()?)));
         let stretch = stated.start.map(|_| Stretch {
             stream: format!(
                 "GUPPI {} {:?}",
                 stated.observation_name(),
-                (reader.format.bandwidth, &scan.source_name)
+                (reader.format.bandwidth, scan.identity)
             ),
             span: reader.blocks[0].index..reader.blocks[reader.blocks.len() - 1].index + 1,
             is_first_file: false,
@@ -174,7 +179,7 @@ impl Reader {
     }
 
     /// Gives each block its tokens. Returns how many samples after the stated start the first is, if that is known.
-    fn place_blocks(&mut self, files: usize) -> Result<Option<u64>, Error> {
+    fn place_blocks(&mut self, files: usize) -> Result<Option<i128>, Error> {
         self.blocks.sort_by_key(|it| it.index);
         let least = self.least_rise();
         let Reader { format, blocks } = self;
@@ -201,9 +206,10 @@ impl Reader {
             after.tokens = after.start.max(before.tokens.end)..after.start + format.samples;
         }
         let since_start = || {
-            let indices = first.checked_sub(blocks[0].start_index)?;
+            let indices = i128::from(first) - i128::from(blocks[0].start_index);
             let step = step.or((indices == 0).then_some(1))?;
-            u64::try_from(u128::from(indices) * u128::from(format.advance()) / u128::from(step)).ok()
+            let samples = indices.checked_mul(format.advance().into())?.div_euclid(step.into());
+            u64::try_from(samples.abs()).is_ok().then_some(samples)
         };
         Ok(since_start())
     }

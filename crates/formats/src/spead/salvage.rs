@@ -4,18 +4,19 @@
 //! An [`Acquittal`] ends the doubt of some that came before it, and a [`Contradiction`] begins that of others.
 
 use std::fs::File;
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
-use etherparse::{NetSlice, PacketBuilder, SlicedPacket, TransportSlice};
-use pcap_file::pcap::{PcapHeader, PcapPacket, PcapReadError, PcapReader, PcapWriteError, PcapWriter};
+use etherparse::{Ipv4Header, PacketBuilder, UdpHeader};
+use pcap_file::pcap::{PcapHeader, PcapPacket, PcapWriteError, PcapWriter};
 
 use super::packet::{ADDRESS_BITS, PADDING, Packet, whole_heap};
 use super::{FIRST_ANTENNA, SAMPLES, TIMESTAMP};
-use crate::error::{Error, Problem, on_file};
+use crate::error::{Error, on_file};
+use crate::recording::unfit;
 
 /// The immediates of a fragment, in the order of its fields.
 const FRAGMENT_ITEMS: [u64; 7] = [TIMESTAMP, FIRST_ANTENNA, 0x7100, 0x7101, 0x7102, 0x7103, 0x7104];
@@ -40,6 +41,8 @@ pub const MAX_DATAGRAM_BYTES: usize = 65_507;
 pub const HEADER_BYTES: u64 = 24;
 /// What each datagram takes besides itself: the headers of pcap, Ethernet, IPv4 and UDP.
 pub const RECORD_BYTES: u64 = 16 + 14 + 20 + 8;
+/// A file is read in pieces of this size, which is more than any record.
+const READ_BYTES: u64 = 4 << 20;
 
 /// Consecutive bytes of the heaps of one part of the array, as a heap in one packet. Only the low 48 bits of each number are kept.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -205,27 +208,63 @@ fn cause(error: PcapWriteError) -> io::Error {
     }
 }
 
-/// Hands `visit` each datagram of a file, with its sender. The last record may be cut short, as while it is written or after a kill.
-pub fn read(path: &Path, mut visit: impl FnMut(SocketAddr, &[u8])) -> Result<(), Error> {
-    let mut read_all = |file| {
-        let mut reader = PcapReader::new(file)?;
-        while let Some(record) = reader.next_packet().transpose()? {
-            if let Ok(SlicedPacket {
-                net: Some(NetSlice::Ipv4(ip)),
-                transport: Some(TransportSlice::Udp(udp)),
-                ..
-            }) = SlicedPacket::from_ethernet(record.data())
-            {
-                visit((ip.header().source_addr(), udp.source_port()).into(), udp.payload());
+/// Hands `visit` each sound datagram of a file, with its sender, and returns how many damaged stretches it left out.
+/// The last record may be cut short, as while it is written or after a kill. That is no damage.
+///
+/// A record is known by its checksums, and not by the lengths of those before it. So damage hides no later one.
+pub fn read(path: &Path, mut visit: impl FnMut(SocketAddr, &[u8])) -> Result<u64, Error> {
+    on_file(path, || {
+        let (mut file, mut window) = (File::open(path)?, Vec::new());
+        let mut read_more = |window: &mut Vec<u8>, bytes| {
+            (&mut file).take(bytes).read_to_end(window).map(|read| read as u64 == bytes)
+        };
+        let mut has_more = read_more(&mut window, HEADER_BYTES)?;
+        let mut is_salvage = !has_more || PcapHeader::from_slice(&window).is_ok();
+        let (mut at, mut damaged, mut is_in_damage) = (window.len(), 0, false);
+        loop {
+            if has_more && window.len() - at < RECORD_BYTES as usize + MAX_DATAGRAM_BYTES {
+                window.drain(..std::mem::take(&mut at));
+                has_more = read_more(&mut window, READ_BYTES)?;
+            }
+            match Record::at_start_of(&window[at..]) {
+                Record::Sound(sender, datagram) => {
+                    visit(sender, datagram);
+                    at += RECORD_BYTES as usize + datagram.len();
+                    (is_salvage, is_in_damage) = (true, false);
+                }
+                Record::CutShort if !is_in_damage || at == window.len() => break,
+                Record::CutShort | Record::Damaged => {
+                    damaged += u64::from(!std::mem::replace(&mut is_in_damage, true));
+                    at += 1;
+                }
             }
         }
-        Ok(())
-    };
-    on_file(path, || match read_all(File::open(path)?) {
-        Err(PcapReadError::Io(error)) if error.kind() != ErrorKind::UnexpectedEof => Err(error.into()),
-        Err(PcapReadError::Validation(why)) => {
-            Err(Problem::Unfit(format!("this is not a gateway's salvage file, or it is damaged ({why})")))
-        }
-        _ => Ok(()),
+        if is_salvage { Ok(damaged) } else { unfit("this is not a gateway's salvage file") }
     })
+}
+
+enum Record<'a> {
+    Sound(SocketAddr, &'a [u8]),
+    CutShort,
+    Damaged,
+}
+
+impl Record<'_> {
+    fn at_start_of(bytes: &[u8]) -> Record<'_> {
+        let Some(headers) = bytes.get(..RECORD_BYTES as usize) else { return Record::CutShort };
+        let headers = &headers[headers.len() - Ipv4Header::MIN_LEN - UdpHeader::LEN..];
+        let sound = Ipv4Header::from_slice(headers).ok().and_then(|(ip, rest)| {
+            let (udp, _) = UdpHeader::from_slice(rest).ok()?;
+            let len = usize::from(ip.total_len).checked_sub(headers.len())?;
+            (ip.header_checksum == ip.calc_header_checksum()).then_some((ip, udp, len))
+        });
+        let Some((ip, udp, len)) = sound else { return Record::Damaged };
+        match bytes[RECORD_BYTES as usize..].get(..len) {
+            None => Record::CutShort,
+            Some(datagram) if udp.calc_checksum_ipv4(&ip, datagram) == Ok(udp.checksum) => {
+                Record::Sound((ip.source, udp.source_port).into(), datagram)
+            }
+            Some(_) => Record::Damaged,
+        }
+    }
 }

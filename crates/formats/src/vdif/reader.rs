@@ -103,7 +103,7 @@ impl Reader {
                 frequency: None,
                 start: time_of_elapsed(first_second),
             },
-            tokens_since_start: since_start,
+            tokens_since_start: since_start.into(),
             place: Some(match rate.zip(since_1970) {
                 Some((rate, first)) => (format!("VDIF at {rate}"), first),
                 None => (format!("VDIF in {first_second}"), since_start),

@@ -132,7 +132,7 @@ impl Reprocess {
             let mut kept = products.iter().filter(|it| !self.overwrites(it));
             if self.resume && products.iter().all(Product::is_made) {
                 note!("note: {} is left out, since its files are there", observed.name());
-            } else if let Some(file) = kept.find_map(Product::occupied) {
+            } else if let Some(file) = kept.find_map(|it| it.stranger().or(it.occupied())) {
                 let help = match self.resume {
                     true => {
                         "nothing shows that `reprocess` made it, so move it, or give --force in place of --resume"
@@ -148,7 +148,7 @@ impl Reprocess {
     }
 
     fn overwrites(&self, product: &Product) -> bool {
-        self.force || (self.resume && product.is_reprocessed())
+        self.force || (self.resume && product.stranger().is_none())
     }
 
     fn is_set(&self, parameter: &str) -> bool {

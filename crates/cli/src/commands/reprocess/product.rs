@@ -10,7 +10,7 @@ use retune_formats::durable::{replace_through, sync_folder};
 use retune_formats::overwrite::{Lock, holds_data, provenance_path, remove_provenance};
 use retune_graph::Graph;
 
-use super::recipe::{Recipe, provenance_of};
+use super::recipe::{Recipe, stamp};
 use crate::overwrite::claim;
 
 pub struct Product {
@@ -39,12 +39,17 @@ impl Product {
 
     /// Whether its files are there, just as its recipe made them.
     pub fn is_made(&self) -> bool {
-        self.recipe.provenance(&self.files).is_ok_and(|it| Some(it) == provenance_of(&self.files[0]))
+        self.recipe.digest_line(&self.files).is_ok_and(|it| self.provenance().starts_with(&it))
     }
 
-    /// Whether `reprocess` has made any files that are there, from whatever recipe.
-    pub fn is_reprocessed(&self) -> bool {
-        provenance_of(&self.files[0]).is_some()
+    /// A file that `reprocess` has not made, from whatever recipe. A provenance outlasts files that are deleted or replaced.
+    pub fn stranger(&self) -> Option<&PathBuf> {
+        let provenance = self.provenance();
+        self.files.iter().find(|it| holds_data(it) && !stamp(it).is_ok_and(|it| provenance.contains(&it)))
+    }
+
+    fn provenance(&self) -> String {
+        fs::read_to_string(provenance_path(&self.files[0])).unwrap_or_default()
     }
 
     pub fn occupied(&self) -> Option<&PathBuf> {
@@ -83,12 +88,13 @@ impl Draft<'_> {
             .wrap_err_with(|| format!("cannot write {}", self.product.path.display()))
     }
 
-    /// The provenance goes first. It then fits no files until all have their names, but shows whose they are.
+    /// The provenance goes first. It then fits no files until all have their names, so it also lists those that they replace.
     fn rename(&self) -> io::Result<()> {
         let Product { files, recipe, path, .. } = self.product;
         let drafts =
             Vec::from_iter(files.iter().map(|it| self.folder.join(it.file_name().unwrap_or_default())));
-        let provenance = recipe.provenance(&drafts)?;
+        let stamps = Vec::from_iter(drafts.iter().chain(files).filter_map(|it| stamp(it).ok()));
+        let provenance = format!("{}files = [{}]\n", recipe.digest_line(&drafts)?, stamps.join(", "));
         let write = |draft: &_| fs::write(draft, provenance);
         replace_through(&provenance_path(&drafts[0]), &provenance_path(&files[0]), write)?;
         files[1..].iter().try_for_each(|file| remove_provenance(file))?;

@@ -6,12 +6,8 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use retune_formats::overwrite::provenance_path;
 use retune_graph::{Program, TableId};
 use retune_stages::Loaded;
-
-/// Each provenance that `reprocess` writes begins so.
-const KEY: &str = "reprocessed = ";
 
 #[derive(Clone)]
 pub struct Recipe(blake3::Hasher);
@@ -32,18 +28,19 @@ impl Recipe {
     }
 
     fn with_file(self, path: &Path) -> io::Result<Recipe> {
-        let file = path.metadata()?;
-        Ok(self.with((file.len(), file.mtime(), file.mtime_nsec())))
+        Ok(self.with(stamp(path)?))
     }
 
-    /// The provenance of these files, if this recipe has made them as they are now. Renaming them does not change it.
-    pub fn provenance(&self, files: &[PathBuf]) -> io::Result<String> {
+    /// The first line of the provenance of these files, if this recipe has made them as they are now. Renaming them does
+    /// not change it.
+    pub fn digest_line(&self, files: &[PathBuf]) -> io::Result<String> {
         let whole = files.iter().try_fold(self.clone(), |recipe, file| recipe.with_file(file))?;
-        Ok(format!("{KEY}\"{}\"\n", whole.0.finalize()))
+        Ok(format!("reprocessed = \"{}\"\n", whole.0.finalize()))
     }
 }
 
-/// The provenance beside a file, if `reprocess` wrote that.
-pub fn provenance_of(file: &Path) -> Option<String> {
-    std::fs::read_to_string(provenance_path(file)).ok().filter(|text| text.starts_with(KEY))
+/// A file's length and time of change, in quotes. A provenance lists those of the files that may be overwritten.
+pub fn stamp(path: &Path) -> io::Result<String> {
+    let file = path.metadata()?;
+    Ok(format!("\"{} {}.{:09}\"", file.len(), file.mtime(), file.mtime_nsec()))
 }

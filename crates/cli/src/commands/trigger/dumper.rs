@@ -50,9 +50,10 @@ impl Dumper {
         let is_dated = stated.start.is_some_and(|start| stated.observation(start).is_ok());
         let mut slices = vec![];
         for input in inputs {
-            let shape = &graph[graph.inputs[input].stream].shape;
+            let stream = graph.inputs[input].stream;
+            let shape = &graph[stream].shape;
             let is_baseband = shape.elem == Elem::Ci8 && shape.axis("channel").is_none();
-            let extension = if is_baseband && is_dated { "dada" } else { "npy" };
+            let extension = if is_baseband && is_dated && graph.is_tuned(stream) { "dada" } else { "npy" };
             let len = shape.axes.first().map_or(1, |axis| axis.len);
             let count = slices_each.get().min(len);
             slices.extend((0..count).map(|index| {
@@ -68,24 +69,31 @@ impl Dumper {
     /// Returns what became of each file. Those that are whole already are left as they are.
     pub async fn save(&self, candidate: &Candidate) -> Vec<Result<PathBuf>> {
         let mut files = vec![];
-        for task in Vec::from_iter(self.slices.iter().map(|slice| self.start(candidate, slice))) {
+        for task in Vec::from_iter(self.slices.iter().filter_map(|slice| self.start(candidate, slice))) {
             files.push(task.await.expect("a dump panicked"));
         }
         files
     }
 
-    fn start(&self, candidate: &Candidate, slice: &InputSlice) -> JoinHandle<Result<PathBuf>> {
+    /// Every token of an input that stands for any of these samples. A slow input's last one also stands for later ones.
+    fn tokens(&self, input: usize, samples: &Range<u64>) -> Range<u64> {
+        let [first, last, end] = [samples.start, samples.end.saturating_sub(1), samples.end]
+            .map(|it| self.graph.input_before(input, Position(it)));
+        first..end.max(last + 1).min(self.client.view().input_end(input))
+    }
+
+    /// It is `None` if that input has ended before the candidate's samples.
+    fn start(&self, candidate: &Candidate, slice: &InputSlice) -> Option<JoinHandle<Result<PathBuf>>> {
         let Candidate { sample, beam, trial, samples, .. } = candidate;
         let InputSlice { input, range, token_bytes, extension } = slice;
         let (run, client, name) = (self.run, self.client.clone(), &self.graph.inputs[*input].name);
-        let [first, end] =
-            [samples.start, samples.end].map(|it| self.graph.input_before(*input, Position(it)));
+        let Range { start: first, end } = Some(self.tokens(*input, samples)).filter(|it| !it.is_empty())?;
         let part = range.as_ref().map(|(axis, it)| format!("-{axis}{:04}-{:04}", it.start, it.end));
         let contents = format!("{name}-{first}-{end}{}", part.unwrap_or_default());
         let path = self.folder.join(format!("{run}-{sample}-beam{beam}-trial{trial}-{contents}.{extension}"));
-        let dump = Dump::of(name, samples.clone(), range.iter().cloned().collect(), path.clone());
+        let dump = Dump::of(name, first..end, range.iter().cloned().collect(), path.clone());
         let bytes = (end - first) * *token_bytes as u64;
-        spawn_blocking(move || {
+        Some(spawn_blocking(move || {
             // The name says all that a file holds, and it is given only to a whole one.
             if path.metadata().is_ok_and(|file| file.is_file() && file.len() > bytes) {
                 sync_folder(&path).into_diagnostic()?;
@@ -98,6 +106,6 @@ impl Dumper {
                 dump.fetch(&client).await
             })?;
             Ok(path)
-        })
+        }))
     }
 }
