@@ -24,6 +24,8 @@ A channel whose old gains are all 0 used to get new ones with an arbitrary phase
 | Drop channels that are brighter than the band | It drops a calibrator's own line, and the better half of a sloping band. |
 | **Brightness raises the doubt, and continuity lifts it** | A bright line of the source keeps its old gains if the receivers are not smooth. |
 
+On 400 drawn solutions of 4 to 32 antennas, with delays, ripples of up to 0.2 rad, sloping bands and a transmitter in up to a sixth of the channels, the test passed 50 of 7,419 spoilt channels, and dropped none of 74,197 others. No constant was changed after that.
+
 A transmitter that fills the band evenly gives exactly the visibilities of the source seen through other receivers. No solver can tell those two apart.
 
 ## Clipping
@@ -61,3 +63,11 @@ Over half of the beams always have power. So no pulse of the sky is lost, and in
 
 ## Figures
 
+`retune run --threads 1` of night.toml on 268 MB of noise, with 64 antennas, 1,024 channels, 4 beams and `correlate=512`. These are core-seconds of the development build on a very busy machine, three times in turn:
+
+| outputs | without `levels` | with it |
+|---|---|---|
+| all | 2.4, 3.0, 2.3 | 4.5, 5.0, 3.9 |
+| without `visibilities` and `counts` | 0.9, 1.0, 0.6 | 1.8, 2.5, 1.5 |
+
+So `levels` costs nearly as much as the rest. Other types for its sums gained nothing, and leaving out the product with the flags about a quarter of the total. A kernel that sums power straight from the filter bank would save most of it, and was not tried.

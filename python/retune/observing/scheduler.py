@@ -11,7 +11,6 @@ import queue
 import threading
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -157,10 +156,7 @@ class Scheduler:
             with archive.changing() as progress:
                 progress.decided = control._client.history()[0]
         if not run["ingested"]:
-            # The first samples take the horizon a whole lead ahead at once.
-            with suppress(ClusterError):
-                while self._point():
-                    pass
+            self._point_ahead()
             log.info("the first tables are set, so the gateways can start")
         log.info(f"following {self._schedule.path}")
 
@@ -324,6 +320,17 @@ class Scheduler:
         if not run or self._archive.progress.run != run["id"]:
             return False
         return self._pointer.step(self._archive.scans, run["earliest_update"])
+
+    def _point_ahead(self) -> None:
+        """Sets all that the cluster will take, since the first samples bring the horizon a whole lead ahead at once."""
+        while True:
+            try:
+                if not self._point():
+                    return
+            except Unreachable:
+                time.sleep(POLL_SECONDS)
+            except (ClusterError, ValueError):
+                return
 
     def _await_new_scans(self) -> None:
         self._has_new_scans.wait(_POINTING_SECONDS)
