@@ -36,6 +36,7 @@ def test_an_edit_takes_back_the_tables_of_the_scans_that_it_cancels(bed):
     night = Observatory(bed, 2)
     write_scans(night.folder, *(scan(f"s{it}", 100 + 10 * it, 1) for it in range(4)))
     night.start()
+    night.await_tables("s3", 131)
     write_scans(night.folder, scan("s0", 100, 1), scan("later", 105, 1))
     night.await_tables("later", 106)
     for table in "delays", "weights":
