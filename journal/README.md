@@ -52,6 +52,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 ## Keeping input
 
 - [One content for ever](one-content-for-ever.md): how a restarted source is kept from contradicting what was acknowledged.
+- [The census](census.md): each missing thing has its own time, and giving up concerns input and never a node.
 - [A run outlives lost input](lost-input.md): zeros inside and withheld tokens outside, so that no name gets a second value.
 - [Unproven ends](unproven-ends.md): what a successor may write when its source was lost with two disks, and why some outputs can only be declared void.
 - [Forgotten nodes](forgotten-nodes.md): why forgetting a node does not let a source write without it, and what the waiver risks.

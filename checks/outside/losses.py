@@ -39,20 +39,6 @@ def given_up(t: Trial) -> list[dict]:
     return t.latest["run"].get("losses") or []
 
 
-def replace_the_expelled(t: Trial) -> None:
-    """As the manual says: under a new name, with an empty folder."""
-    listed = t.states()
-    for at, old in enumerate(t.nodes):
-        if old not in listed:
-            t.machine.kill(old)
-            t.nodes[at] = new = f"{old}b"
-            t.machine.hosts[new] = new
-            t.machine.start_node(new)
-            for source in [name for name, home in t.homes.items() if home == old]:
-                t.move(source, new)
-    eventually(lambda: t.states().keys() == set(t.nodes), 15)
-
-
 @scene(
     **CHAIN | {"hosts": 6, "right": ["feed", "cluster"], "wait": 1, "sample_rate": 100_000},
     homes=2,
@@ -162,7 +148,6 @@ def given_up_input(t: Trial) -> None:
         "file", [*t.machine.retune, "read", "loop", "--to", recording, "--subscription", "loop_file"]
     )
     for is_last in False, True:
-        replace_the_expelled(t)
         t.expect([17], eventually(t.is_all_clear, 40), "repair ends within 40 s")
         time.sleep(t.dice.uniform(1, 3))
         victims, before = [t.nodes[is_last], t.dice.choice(t.nodes[2:])], len(given_up(t))

@@ -9,7 +9,7 @@ import model
 import numpy as np
 from homes import HOMES
 from judge import Judge
-from losses import is_withheld, lost_tokens, replace_the_expelled
+from losses import is_withheld, lost_tokens
 from scenes import scene
 from trial import Trial, eventually
 
@@ -71,7 +71,6 @@ def successors(t: Trial) -> None:
     t.log("refusable")
     t.operate(*["switches"] * t.settings.switches)
     for left in reversed(range(t.settings.rounds)):
-        replace_the_expelled(t)
         is_clear = eventually(lambda: t.are_all_up() and t.is_all_clear(), 40)
         if not t.expect([17], is_clear, "repair ends within 40 s"):
             break

@@ -91,6 +91,21 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [F485](F485-two-scans-of-one-source.md) | `reprocess` refused two scans of one source | with its test | [test_files_that_continue.py](../../tests/formats/test_files_that_continue.py) | None |
 | [F444](F444-a-recording-taken-for-a-pattern.md) | `reprocess` took `{beam}` in a recording's name for the pattern | with its test | [test_files_that_continue.py](../../tests/formats/test_files_that_continue.py) | None |
 | [F443](F443-a-refused-stop-counts-too-few.md) | A refused `stop` could state too few unread tokens | with its test | [mod.rs](../../crates/protocol/src/controller/ingest/mod.rs) | While too many nodes are silent, the refusal takes 10 s |
+| [B447](B447-given-up-too-soon.md) | `--give-up-after` gave up intact input after a pause of 3 s | with its test | [lost.rs](../../crates/sim/tests/main/lost.rs) | Input is given up about 3 s later than before, since the time begins when its nodes are marked down |
+| [B448](B448-giving-up-expelled-nodes.md) | Giving up expelled nodes in silence | with its test | [test_giving_up.py](../../tests/storage/test_giving_up.py) | Format |
+| [B450](B450-give-up-took-any-body.md) | `POST /api/give-up` acted on any body | with its test | [test_http.py](../../tests/operating/test_http.py) | None |
+| [C453](C453-late-report-hides-a-loss.md) | Input that was lost before its source reported it was never named | with its test | [lost.rs](../../crates/sim/tests/main/lost.rs) | The leader gets a tenth more messages than its heartbeats |
+| [C454](C454-lost-snapshot-never-named.md) | A snapshot that was lost with replaced nodes was never named | with its test | [lost.rs](../../crates/sim/tests/main/lost.rs) | None |
+| [C455](C455-last-copy-on-a-hung-disk.md) | Input whose last copy was on a hung disk was never missing | with its test | [test_giving_up.py](../../tests/storage/test_giving_up.py) | None |
+| [C461](C461-lost-table-never-named.md) | A lost table was never named | with its test | [test_giving_up.py](../../tests/storage/test_giving_up.py) | None |
+| [B417](B417-readable-blocks-given-up.md) | Blocks were given up that a running node could read | with its test | [test_giving_up.py](../../tests/storage/test_giving_up.py) | None |
+| [C456](C456-record-of-losses-full.md) | Very many lost stretches stopped the run for good | with its test | [losses.rs](../../crates/protocol/src/model/view/losses.rs) | Input that is kept for dumps gives way if the record is full |
+| [C457](C457-doubts-outlast-a-give-up.md) | After a give-up, one dead machine needed a person | with its test | [test_giving_up.py](../../tests/storage/test_giving_up.py) | None |
+| [C458](C458-rotten-blocks-still-found.md) | No source opened after rotten blocks were given up | with its test | [test_giving_up.py](../../tests/storage/test_giving_up.py) | None |
+| [C460](C460-source-waits-for-a-deal.md) | After a give-up, a source hung while the source of another slice was away | with its test | [test_giving_up.py](../../tests/storage/test_giving_up.py) | None |
+| [B451](B451-open-frame-restored-once.md) | A source restored its open frame only once | with its test | [test_giving_up.py](../../tests/storage/test_giving_up.py) | One short block for each such source when a node fails |
+| [B421](B421-manual-said-to-discard.md) | The manual said that only `stop --discard-unread` goes on after two lost disks | with its test | none | None |
+| [F468](F468-a-command-returns-before-it-shows.md) | `fill` and `give-up` returned before the status showed what they did | with its test | [test_giving_up.py](../../tests/storage/test_giving_up.py) | None |
 | [A261](A261-unheard-acknowledgements-are-written-over.md) | A successor wrote over acknowledged tokens that the leader never heard of | with its test | [lost.rs](../../crates/sim/tests/main/lost.rs) | Protocol. After two lost disks, a dead source's successor waits for `give-up` |
 | [A262](A262-given-up-frames-lengthen-a-stream.md) | Frames that were given up could lengthen a stream | with its test | [lost.rs](../../crates/sim/tests/main/lost.rs) | None |
 | [D432](D432-a-group-took-anybody.md) | A gateway on a multicast group took anybody's packets | with its test | [test_gateway_port.py](../../tests/gateway/test_gateway_port.py) | An option |

@@ -8,7 +8,7 @@ import numpy as np
 from deployment import DEFINES, PATIENCE, ROOT, wait_for
 
 
-def test_two_absent_nodes_are_given_up_only_on_request_and_then_stay_out_of_the_run(site):
+def test_two_absent_nodes_are_given_up_only_on_request_and_serve_again_when_they_return(site):
     site.up("--nodes", 4).write_input(100_000)
     site.run("submit", ROOT / "programs/kestrel.toml", *DEFINES)
     # An empty source, so that the next one has to survey the nodes although none of them holds anything.
@@ -30,15 +30,11 @@ def test_two_absent_nodes_are_given_up_only_on_request_and_then_stay_out_of_the_
         assert "accept" in refused.communicate(timeout=PATIENCE)[1] and refused.returncode != 0
         site.run("forget", "node2", "--accept-loss")
         site.api("POST", "nodes/node3/forget", json={"accept_loss": True})
-        assert source.wait(PATIENCE) == 0
+        assert source.wait(PATIENCE) == 0 and list(states()) == ["node0", "node1"]
     finally:
         for pid in absent.values():
             os.kill(pid, signal.SIGCONT)
 
-    log = site.folder / "cluster/logs/node2.log"
-    wait_for("node2 to learn that it is expelled", lambda: "stays out until the run ends" in log.read_text())
+    wait_for("both to rejoin", lambda: list(states().values()) == ["up"] * 4)
     site.run("read", "beams", "--to", "beams.npy")
     assert np.array_equal(np.load(site.folder / "beams.npy"), site.reference("kestrel.toml"))
-    assert list(states()) == ["node0", "node1"]
-    site.run("stop")
-    wait_for("both to rejoin", lambda: list(states().values()) == ["up"] * 4)

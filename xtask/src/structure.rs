@@ -25,6 +25,7 @@ const STATE_MACHINES: &[(&str, &[&str])] = &[
             "controller/steps/amending.rs",
             "controller/steps/callers.rs",
             "controller/steps/ingest.rs",
+            "controller/steps/losses.rs",
             "controller/steps/membership.rs",
             "controller/steps/plans.rs",
             "controller/steps/progress.rs",

@@ -205,10 +205,13 @@ impl Client {
     /// Goes on without the input that no node in service has, and has sources wait no longer for the nodes that are
     /// down. Returns what was given up.
     pub async fn give_up(&self) -> Result<Vec<LossStatus>> {
-        let losses = |status: Status| status.run.map(|run| run.losses).unwrap_or_default();
-        let last = losses(self.status().await?).last().map(|loss| loss.number);
-        self.order(Request::GiveUp).await?;
-        Ok(losses(self.status().await?).into_iter().filter(|loss| Some(loss.number) > last).collect())
+        let loss = match self.request(Request::GiveUp).await? {
+            Reply::GivenUp { loss } => loss.map(|version| version.0),
+            other => return Err(unexpected(other)),
+        };
+        // It has acted, so nothing may fail from here on.
+        let losses = self.operator.look(|operator| operator.resolved().losses());
+        Ok(losses.into_iter().filter(|it| Some(it.number) == loss).collect())
     }
 
     /// Commits this release's newest cluster version, and returns it. This is refused unless every process is known

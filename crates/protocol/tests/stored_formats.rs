@@ -153,7 +153,7 @@ fn view() -> View {
             }],
         })),
         ends: section(json!({
-            "emptied": [309], "unproven": {"310": {"since": 311, "waiver": "Awaited"}},
+            "emptied": [309], "passed_over": [316], "overruling": {"317": 318}, "unproven": {"310": {"since": 311, "waiver": "Awaited"}},
             "resumptions": [{"version": 312, "source": 313, "from": 314, "limit": 315, "follows_a_loss": true}],
         })),
         tables: section(json!([{

@@ -38,11 +38,11 @@ const OF_RUN: &[Figure<RunStatus>] = &[
     ("moved_slices_total", "Moves between suppliers under this leader.", |it| it.moved_slices as f64),
     (
         "missing_stretches",
-        "Stretches of input that was or may have been acknowledged, and snapshots, that no node in service has.",
+        "Stretches of input that was or may have been acknowledged, and snapshots and tables, that no node in service has.",
         |it| {
             it.missing.as_ref().map_or(0, |it| {
                 let stretches = it.input.iter().map(|it| it.tokens.len()).sum::<usize>();
-                stretches + it.unproven.len() + it.snapshot.iter().len()
+                stretches + it.unproven.len() + it.snapshot.iter().len() + it.tables.len()
             }) as f64
         },
     ),

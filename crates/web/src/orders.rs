@@ -282,7 +282,7 @@ pub async fn forget(Order(client): Order, Path(node): Path<String>, _: NoQuery, 
     done(client.forget(&node, accept_loss).await)
 }
 
-pub async fn give_up(Order(client): Order, _: NoQuery) -> Answer {
+pub async fn give_up(Order(client): Order, _: NoArguments) -> Answer {
     done(client.give_up().await.map(drop))
 }
 

@@ -103,7 +103,7 @@ pub(super) const SUBJECT: Subject = Subject {
         Bug {
             name: "keep the results that were made from samples which a successor replaces",
             breaks: "ExactOutput",
-            file: "controller/steps/membership.rs",
+            file: "controller/steps/losses.rs",
             sound: "edit!(self, marks).last_expulsion = resumption.version;",
             broken: "",
         },

@@ -66,7 +66,7 @@ fn large_requests_that_wait_take_a_bounded_memory() {
     let adoption = Adoption {
         found,
         roster: ViewVersion(0),
-        write_offs: None,
+        is_partial: false,
         is_renewal: false,
         needs_jury: true,
         host: None,

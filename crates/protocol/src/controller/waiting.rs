@@ -14,7 +14,7 @@ use crate::model::frames::{fed_elements, input_position, input_shape, input_widt
 use crate::model::kept_input::KeptInput;
 use crate::model::resolved_view::ResolvedRun;
 use crate::model::units::unit_end;
-use crate::model::view::{Member, Standing, Subscription};
+use crate::model::view::{Standing, Subscription};
 use crate::wire::report::{ConsumerReport, Waiting};
 use crate::wire::status::RunStatus;
 
@@ -36,10 +36,10 @@ pub(super) fn delay_of(seen: Observed, run: &ResolvedRun, subscription: &Subscri
     seen.flow().arrivals.age(seen.now, run.graph.position_of(stream, last))
 }
 
-/// The nodes that are down and may have taken a block's last copy with them, unless given up beyond `standing`.
-fn nodes_away(seen: Observed, standing: Standing) -> String {
-    let away = seen.view().roster.iter().filter(|(_, it)| it.is_awaited() && it.standing <= standing);
-    seen.names(away.map(|(node, _)| node))
+/// The nodes that are down and may have taken a block's last copy with them, as far as they are `named`.
+fn nodes_away(seen: Observed, named: impl Fn(NodeId) -> bool) -> String {
+    let roster = &seen.view().roster;
+    seen.names(roster.in_doubt().filter(|&node| roster[node].is_awaited() && named(node)))
 }
 
 /// Causes come before their effects. `dissenters` counts the nodes that remember commits which the store has lost.
@@ -135,7 +135,7 @@ fn waiting_for_nodes(seen: Observed, dissenters: usize) -> Vec<String> {
     }
     let is_scanning =
         view.sources.iter().any(|source| source.adoptions.latest().is_some() && !source.is_decided());
-    if let away = nodes_away(seen, Standing::Forgotten)
+    if let away = nodes_away(seen, |node| view.is_waited_for(node))
         && is_scanning
         && !away.is_empty()
     {
@@ -143,8 +143,7 @@ fn waiting_for_nodes(seen: Observed, dissenters: usize) -> Vec<String> {
         lines.push(format!("{away}, {why} (or `retune give-up`, or `retune forget --accept-loss`)"));
     }
     // A source that has not restarted adopts nothing less than it knows to be acknowledged.
-    let is_given_up = |it: &Member| it.is_awaited() && it.standing == Standing::WrittenOff;
-    if let given_up = seen.names(view.roster.iter().filter(|(_, it)| is_given_up(it)).map(|(node, _)| node))
+    if let given_up = nodes_away(seen, |node| view.is_passed_over(node))
         && is_scanning
         && !given_up.is_empty()
     {
@@ -283,7 +282,7 @@ fn waiting_for_values(seen: Observed) -> Vec<String> {
     let mut waits: Vec<&Waiting> = by_nodes.chain(by_consumers).filter(|it| due(it) > LATE).collect();
     waits.sort_by_key(|waiting| (waiting.position, &waiting.what));
     waits.dedup_by_key(|waiting| &waiting.what);
-    let away = nodes_away(seen, Standing::WrittenOff);
+    let away = nodes_away(seen, |_| true);
     let elsewhere = if away.is_empty() { away } else { format!("; it may be only on {away} (down)") };
     let lines = waits.into_iter().take(MAX_MENTIONED).map(|waiting| {
         let Waiting { position, what, on, .. } = waiting;

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 
 use retune_compiler::NodeId;
 
-use crate::model::view::{Member, Roster, Section, Separation, Spread, Standing, View};
+use crate::model::view::{Member, Roster, Section, Separation, Spread, View};
 
 /// The nodes that have yet to answer one question. It holds only under the roster for which it was made.
 pub(crate) struct Coverage {
@@ -33,12 +33,13 @@ impl Coverage {
         }
     }
 
-    /// Leaves out the nodes whose blocks the operator has given up.
-    pub fn without_write_offs(mut self) -> Coverage {
-        for nodes in [&mut self.missing, &mut self.in_doubt] {
-            nodes.retain(|&node| self.roster[node].standing < Standing::WrittenOff);
+    /// The same, but for the nodes that are passed over.
+    pub fn of_the_rest(view: &View) -> Coverage {
+        let mut coverage = Coverage::new(view);
+        for nodes in [&mut coverage.missing, &mut coverage.in_doubt] {
+            nodes.retain(|&node| !view.is_passed_over(node));
         }
-        self
+        coverage
     }
 
     /// Records that `node` has answered. Returns false if its answer was not awaited.

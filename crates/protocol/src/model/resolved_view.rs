@@ -259,12 +259,30 @@ impl ResolvedView {
         runners
     }
 
-    /// How many bytes of a block no later incarnation of its source has overruled.
+    /// How many bytes of a block no later incarnation of its source has overruled. None do once it is given up.
     pub(crate) fn standing_bytes(&self, item: Item) -> usize {
-        let (Key::Input { source, .. }, Some(run)) = (item.label.key, &self.run) else {
+        let (Key::Input { frame, source }, Some(run)) = (item.label.key, &self.run) else {
             return item.label.len;
         };
+        if self.view.losses.is_given_up(source, frame) {
+            return 0;
+        }
+        let item = Item { replicated: self.replicated_bytes(item), ..item };
         self.view.sources.get(source).map_or(item.label.len, |entry| standing_bytes(&run.graph, entry, item))
+    }
+
+    /// How many bytes of a block have been on two nodes, and were not missed by a scan that
+    /// [overrules](crate::model::view::Ends::overruling) even those.
+    pub(crate) fn replicated_bytes(&self, Item { label, replicated }: Item) -> usize {
+        match (label.key, &self.run) {
+            (Key::Input { source, .. }, Some(run))
+                if self.view.ends.overruling.get(&source).is_some_and(|&later| label.incarnation < later) =>
+            {
+                let lone = Item { label, replicated: 0 };
+                replicated.min(standing_bytes(&run.graph, &self.view.sources[source], lone))
+            }
+            _ => replicated,
+        }
     }
 
     /// [`View::input_end`], without a visit to every source.
@@ -292,10 +310,10 @@ impl ResolvedView {
 
     /// How many bytes of a block of input may be computed from.
     pub(crate) fn final_bytes(&self, item: Item) -> usize {
-        match item.replicated == item.label.len {
-            true => item.replicated,
+        match self.replicated_bytes(item) {
+            replicated if replicated == item.label.len => replicated,
             // A restart loses the word that a block is replicated, and there may be no room for another copy.
-            false => item.replicated.max(self.acknowledged_bytes(item)),
+            replicated => replicated.max(self.acknowledged_bytes(item)),
         }
     }
 

@@ -119,7 +119,11 @@ impl Void {
         let losses = view.losses.given_up.iter().filter(|loss| loss.version > heard.loss);
         let beyond_withheld = losses.filter_map(|loss| {
             let end = graph.output_before(&graph.front(loss.exposed_until?, &graph.open_ends()), index);
-            let first = reach_of(view, run, loss, index)?.through_state.max(end);
+            let Reach { direct, through_state } = reach_of(view, run, loss, index)?;
+            // Tokens that read the lost input are withheld before it is known how far state is.
+            let pass =
+                |first: u64, tokens: Range<u64>| if tokens.contains(&first) { tokens.end } else { first };
+            let first = merged(direct).into_iter().fold(through_state.max(end), pass);
             // A reader may have passed the end of a removed output, but no other can.
             (first < graph.outputs[index].life.max_count() && is_taken(first)).then_some(first)
         });

@@ -9,7 +9,7 @@ use super::send_budget::SendBudget;
 use crate::agent::Agent;
 use crate::model::block::{Holder, Item, Key, Receipt};
 use crate::model::frames::position_bytes;
-use crate::model::view::{Profile, RunId, Standing};
+use crate::model::view::{Profile, RunId};
 use crate::{Link, ViewVersion};
 
 /// The node lends this to its storage and its compute with each call. It holds no blocks and no tasks.
@@ -54,12 +54,10 @@ impl Context {
         }
     }
 
-    /// `None` until the controller has let this process in, and while it is expelled.
+    /// `None` until the controller has let this process in.
     pub fn receipt(&self) -> Option<Receipt> {
         let (node, roster) = (self.agent.me?, &self.agent.view().roster);
-        let member = roster
-            .get(node)
-            .filter(|member| member.boot == self.boot && member.standing != Standing::Expelled)?;
+        let member = roster.get(node).filter(|member| member.boot == self.boot)?;
         let (holder, needs_view) = (Holder { node, since: member.since }, roster.changed.max(self.overruled));
         Some(Receipt { holder, roster: roster.changed, needs_view, ending: self.agent.last_ending() })
     }

@@ -9,7 +9,7 @@ use super::status::OtherAxes;
 use crate::model::block::SourceId;
 use crate::model::frames::frame_tokens;
 use crate::model::resolved_view::ResolvedView;
-use crate::model::view::{Blocks, Loss, Resumption};
+use crate::model::view::{Blocks, Loss, Resumption, TableEntry};
 
 /// A sentence names at most so many sources, and counts the rest.
 const MAX_NAMED_SOURCES: usize = 4;
@@ -77,6 +77,21 @@ impl Display for Resumed {
     }
 }
 
+/// A version of a table that is in force, and that no node can read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MissingTable {
+    pub table: String,
+    /// Where its contents came from.
+    pub origin: String,
+}
+
+impl MissingTable {
+    pub(crate) fn of(resolved: &ResolvedView, entry: &TableEntry) -> MissingTable {
+        let table = resolved.run.as_ref().and_then(|run| run.graph.tables.get(entry.table));
+        MissingTable { table: table.map_or("?", |it| &it.name).into(), origin: entry.origin.clone() }
+    }
+}
+
 /// What was acknowledged, and is now on no node in service. It may yet come back with a node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Missing {
@@ -85,10 +100,14 @@ pub struct Missing {
     pub input: Vec<LostInput>,
     /// The position of the snapshot, if that is missing.
     pub snapshot: Option<u64>,
+    /// They cannot be given up. To set the same contents again brings them back.
+    pub tables: Vec<MissingTable>,
     /// The sources that have gone, and may have had later tokens acknowledged by the lost nodes. Their successors wait.
     pub unproven: Vec<SourceEnd>,
     /// If not, it was kept only for dumps.
     pub holds_up_output: bool,
+    /// Whether `give-up` would take anything.
+    pub can_be_given_up: bool,
     /// `None` if it is waited for until the operator gives it up.
     pub give_up_in_seconds: Option<f64>,
 }
@@ -202,8 +221,15 @@ impl Display for Missing {
                 "a source that has gone may have had {first} acknowledged{others}, so its successor waits; "
             )?;
         }
+        for MissingTable { table, origin } in self.tables.iter().take(MAX_NAMED_SOURCES) {
+            write!(
+                f,
+                "no node in service has the table `{table}` from {origin}, so `retune set` the same again; "
+            )?;
+        }
         match self.give_up_in_seconds {
             _ if !self.holds_up_output => write!(f, "it was kept only for dumps, so the run goes on"),
+            _ if !self.can_be_given_up => write!(f, "or bring back a node with its disk"),
             Some(seconds) => write!(f, "it is given up in {seconds:.0} s, unless a node comes back with it"),
             None => write!(f, "bring back a node with its disk, or go on without it with `retune give-up`"),
         }

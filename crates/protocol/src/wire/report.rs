@@ -100,6 +100,13 @@ pub enum DiskCondition {
     OnProbation,
 }
 
+impl DiskCondition {
+    /// Whether reads end. If not, the node can give out only what it has in memory.
+    pub(crate) fn is_readable(self) -> bool {
+        !matches!(self, DiskCondition::Failed { is_readable: false, .. })
+    }
+}
+
 /// A task that has started and not yet ended.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct RunningTask {

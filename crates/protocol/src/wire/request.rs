@@ -247,8 +247,8 @@ pub struct Adoption {
     pub found: Adopted,
     /// The version of the roster under which the nodes answered.
     pub roster: ViewVersion,
-    /// The roster's version, if the recovery scan could finish only because nodes are written off in it.
-    pub write_offs: Option<ViewVersion>,
+    /// Whether it could finish only because nodes are [passed over](crate::model::view::Ends::passed_over).
+    pub is_partial: bool,
     /// Whether the same client wrote before, and goes on with all that it had not had acknowledged.
     pub is_renewal: bool,
     /// Without one, only a member can write anything new.
@@ -369,6 +369,10 @@ pub enum Reply {
         tokens: u64,
     },
     Supply(SupplierReply),
+    /// The version of the loss, unless only a wait was ended. The view that comes with this has the rest.
+    GivenUp {
+        loss: Option<ViewVersion>,
+    },
 }
 
 /// A part of an input that is made up of whole sources, or else becomes a new one.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::model::view::{ClusterVersion, Versions};
 pub use crate::wire::gateway::{Level, LevelFault, UnusableSender};
-pub use crate::wire::loss_status::{LossStatus, LostInput, Missing, Resumed, SourceEnd};
+pub use crate::wire::loss_status::{LossStatus, LostInput, Missing, MissingTable, Resumed, SourceEnd};
 use crate::wire::report::{FlagsAhead, Usage};
 use crate::{Epoch, Incarnation};
 

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use retune_protocol::block::{Key, Label};
 use retune_protocol::status::Status;
-use retune_protocol::view::Standing;
 
 use super::{Fault, Return, Target};
 use crate::process::{Errand, Seat};
@@ -111,10 +110,10 @@ impl World {
 
     /// Whether the node may compute from bytes that are replaced. None of its results may then be delivered.
     pub fn is_given_up(&self, node: usize) -> bool {
-        let Some(&(true, until)) = self.mischief.forgetting.get(&node) else { return false };
-        let roster = &self.control.records.view.roster;
-        let standing = roster.find(&format!("n{node}")).map(|id| roster[id].standing);
-        self.now() < until || standing == Some(Standing::Expelled)
+        self.mischief
+            .forgetting
+            .get(&node)
+            .is_some_and(|&(accept_loss, until)| accept_loss && self.now() < until)
     }
 
     /// Takes the holders of the newest or the oldest block that has two, and then those of the next, until `count` have gone.

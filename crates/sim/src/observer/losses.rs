@@ -148,8 +148,9 @@ impl Observer {
             record.has_untraced_input |= reopened > 0;
             tally.resumptions += 1;
             tally.reopened += reopened;
-            wrong = wrong.or((reopened > 0 && !has_accepted_loss && !view.roster.has_write_offs())
-                .then_some((it.source, it.from)));
+            wrong = wrong
+                .or((reopened > 0 && !has_accepted_loss && !it.follows_a_loss)
+                    .then_some((it.source, it.from)));
         }
         if let Some((source, from)) = wrong {
             self.violate(Promise::TwoCopies, format!("source {source} may write again from token {from} on"));
@@ -162,7 +163,7 @@ impl Observer {
             return;
         };
         let is_waived = |source: &usize| {
-            view.roster.has_write_offs()
+            !view.ends.passed_over.is_empty()
                 || view.ends.unproven.get(source).is_some_and(|end| end.waiver == Waiver::Given)
         };
         for source in (0..view.sources.len()).filter(is_waived) {

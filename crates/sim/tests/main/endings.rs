@@ -88,7 +88,7 @@ fn a_plain_removal_lies_beyond_the_tokens_that_need_no_input() {
     // No source can open. The first token of this seed's guest is a loop's initial one.
     let tally = holds(20..21, |seed| {
         let mut scenario = steady(seed, &unheard_sources(0));
-        let removal = Change::Remove { discard_unread: false };
+        let removal = Change::RemoveGuests { discard_unread: false };
         scenario.programs[0].changes = vec![(ms(0), Change::Add), (ms(4000), removal)];
         scenario
     });

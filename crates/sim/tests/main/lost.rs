@@ -332,7 +332,8 @@ fn the_reference_follows_a_run_whose_state_begins_again_after_a_guest_was_remove
             [(11_000, Fault::StopReading(0, ms(6000))), (12_000, Fault::LoseSavers(REPLACED, ms(700)))];
         let mut scenario = script(2 * seed + 1, &faults);
         scenario.programs[0].lengthen(160, ms(100));
-        scenario.programs[0].changes = vec![(ms(200), Change::Add), (ms(6000), Change::RemoveGuests)];
+        scenario.programs[0].changes =
+            vec![(ms(200), Change::Add), (ms(6000), Change::RemoveGuests { discard_unread: true })];
         scenario
     });
     assert!(tally.losses.restarts > 0 && tally.guest_outputs > 0);
@@ -368,4 +369,42 @@ fn drawn(seed: u64) -> Scenario {
 #[test]
 fn a_run_outlives_two_or_three_lost_nodes_among_drawn_faults() {
     assert!(holds(seeds(32), drawn).losses.given_up > 0);
+}
+
+#[test]
+fn a_pause_gets_its_full_time_although_its_nodes_have_long_been_in_doubt() {
+    let losses = holds(seeds(12), |seed| {
+        let pause = Fault::LoseOldestHolders(Absence::Paused, ms(6000));
+        let behind = (500, Fault::StopReading(0, ms(30_000)));
+        let faults = [behind, (3000, lose(1, GONE)), (3000, Fault::PowerCut(ms(300))), (20_000, pause)];
+        let mut scenario = script(seed, &faults);
+        scenario.programs[0].give_up_after = Some(ms(8000));
+        scenario
+    })
+    .losses;
+    assert!(losses.missing_in_status > 0 && losses.given_up == 0, "{losses:?}");
+}
+
+#[test]
+fn input_that_is_lost_before_its_source_reports_it_is_found_to_be_missing() {
+    let tally = holds(seeds(16), |index| {
+        // The stream has one frame a second, and no later block shows a gap.
+        let unheard = (2900, Fault::Unheard(Target::Source(0), ms(9000)));
+        let asleep = (3400, Fault::Pause(Target::Source(0), ms(8000)));
+        let faults = [(2500, Fault::StopReading(0, ms(12_000))), unheard, asleep, (3500, lose(2, REPLACED))];
+        let mut scenario = script(2 * index, &faults);
+        scenario.programs[0].lengthen(8, ms(1000));
+        scenario
+    });
+    assert!(tally.losses.given_up > 0);
+}
+
+#[test]
+fn a_snapshot_that_is_lost_with_replaced_nodes_at_rest_is_found_to_be_missing() {
+    let tally = holds(seeds(16), |seed| {
+        // With no input to repair, the doubts end at once.
+        let away = (0..4).map(|feed| (6000, Fault::Pause(Target::Source(feed), ms(9000))));
+        script(2 * seed + 1, &Vec::from_iter(away.chain([(10_000, Fault::LoseSavers(REPLACED, ms(100)))])))
+    });
+    assert!(tally.losses.restarts > 0);
 }

@@ -102,8 +102,11 @@ fn every_program_ends_once_all_its_guests_with_long_tasks_are_removed() {
     let tally = holds(0..96, |index| {
         let mut scenario = Scenario { is_calm: false, ..joined(index, 0, ms(8000)) };
         scenario.programs[0].lengthen(200, ms(100));
-        scenario.programs[0].changes =
-            vec![(ms(4000), Change::Add), (ms(4200), Change::Add), (ms(9000), Change::RemoveGuests)];
+        scenario.programs[0].changes = vec![
+            (ms(4000), Change::Add),
+            (ms(4200), Change::Add),
+            (ms(9000), Change::RemoveGuests { discard_unread: true }),
+        ];
         scenario
     });
     assert!(tally.guests >= tally.seeds && tally.removals >= tally.guests, "{tally:?}");

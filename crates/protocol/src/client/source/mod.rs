@@ -459,7 +459,7 @@ impl Client for Source {
                 (News::Lost(node), Phase::Writing(writer)) => writer.copies.lost(node),
                 (News::Silent(node), Phase::Writing(writer)) => writer.copies.fell_silent(node),
                 (News::View(old), Phase::Writing(writer))
-                    if old.losses.changed != self.agent.view().losses.changed =>
+                    if self.agent.view().may_have_lost_copies_since(&old) =>
                 {
                     writer.restore_open_frame()
                 }

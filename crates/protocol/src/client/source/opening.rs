@@ -102,7 +102,7 @@ impl Source {
         let found = if is_first { Some(Default::default()) } else { scan.advance(agent, id, needed_from) };
         // A node that trimmed a frame says nothing of it, so our floor must be as new as theirs.
         let is_current = agent.view().marks.first_frame >= scan.first_frame;
-        let Some(Conclusion { from_frame, findings, roster, write_offs }) = found.filter(|_| is_current)
+        let Some(Conclusion { from_frame, findings, roster, is_partial }) = found.filter(|_| is_current)
         else {
             return Ok(());
         };
@@ -119,7 +119,7 @@ impl Source {
         }
         let is_renewal = self.predecessor.is_some();
         let adoption =
-            Adoption { found, roster, write_offs, is_renewal, needs_jury: id.has_jury, host: self.host };
+            Adoption { found, roster, is_partial, is_renewal, needs_jury: id.has_jury, host: self.host };
         let request = agent.request(Request::Adopt { run, source, incarnation, adoption, secret });
         self.phase = Phase::Adopting(request, Box::new(writer));
         Ok(())

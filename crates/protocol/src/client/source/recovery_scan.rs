@@ -1,7 +1,7 @@
 //! How a restarted source learns what its earlier incarnations left, so that it never contradicts them.
 //!
-//! It asks every node, and concludes once their answers have enough [`Coverage`]. Only the operator can let it go on
-//! with less, by writing nodes off. The recovery scan then says that it relied on that, and the controller expels them.
+//! It asks every node, and concludes once their answers have enough [`Coverage`]. It goes on with less only once
+//! the absent nodes are [passed over](crate::model::view::Ends::passed_over), and then says that it relied on that.
 //!
 //! A damaged block that no other node knows of was never acknowledged. Its bytes are gone, so it is passed over.
 //!
@@ -17,7 +17,6 @@ use crate::agent::Agent;
 use crate::model::block::{Holder, Item, Key, Label, Receipt};
 use crate::model::coverage::Coverage;
 use crate::model::resolved_view::ResolvedView;
-use crate::model::view::Standing;
 use crate::settings::RETRY_INTERVAL;
 use crate::wire::inventory::{Condition, Page};
 use crate::{Link, Message, Nodes, Time, ViewVersion};
@@ -61,8 +60,8 @@ pub(super) struct Conclusion {
     pub findings: BTreeMap<u64, Finding>,
     /// The version of the roster under which the nodes answered.
     pub roster: ViewVersion,
-    /// The roster's version, if too few nodes answered and the others are written off in it.
-    pub write_offs: Option<ViewVersion>,
+    /// Whether too few nodes answered, and the others are passed over.
+    pub is_partial: bool,
 }
 
 impl RecoveryScan {
@@ -141,8 +140,8 @@ impl RecoveryScan {
         // A node that is only slow is waited for, or blocks that it shares might look single and be written again.
         let are_absent = coverage.missing_alive().all(|node| agent.peers.is_silent(node));
         let can_spare = are_absent && coverage.is_conclusive();
-        let are_written_off = coverage.missing().all(|node| roster[node].standing == Standing::WrittenOff);
-        let lone = (can_spare || are_written_off).then(|| {
+        let are_passed_over = coverage.missing().all(|node| agent.view().is_passed_over(node));
+        let lone = (can_spare || are_passed_over).then(|| {
             self.drop_overruled(&agent.resolved);
             self.lone_damaged()
         })?;
@@ -150,15 +149,15 @@ impl RecoveryScan {
         let has_lone = |answer: &Answer| answer.items.iter().any(|(item, _)| lone.contains(&item.label));
         let holders = self.answers.iter().filter(|(_, answer)| has_lone(answer)).map(|(&node, _)| node);
         let is_complete = coverage.has_heard_all() || (can_spare && coverage.proves_unreplicated(holders));
-        (is_complete || are_written_off).then(|| Conclusion {
+        (is_complete || are_passed_over).then(|| Conclusion {
             from_frame,
             findings: self.findings(&agent.resolved, &lone),
             roster: roster.changed,
-            write_offs: (!is_complete).then_some(roster.changed),
+            is_partial: !is_complete,
         })
     }
 
-    /// A node frees them by itself, but only once it has heard of the adoption that overruled them.
+    /// A node frees them by itself, but only once it has heard of the adoption that overruled them, or of the loss.
     fn drop_overruled(&mut self, resolved: &ResolvedView) {
         for answer in self.answers.values_mut() {
             answer.items.retain(|&(item, _)| resolved.standing_bytes(item) > 0);

@@ -393,7 +393,10 @@ impl Writer {
             let last_frame = self.id.frame_of(self.checked.max(self.extent));
             self.copies.consult(agent, &jury, limit.min(last_frame + 1));
         }
-        let follows_a_gap = |frame: u64| frame > 0 && self.id.tokens(frame - 1).is_empty();
+        let losses = agent.view().losses.clone();
+        let is_gap =
+            |frame: u64| self.id.tokens(frame).is_empty() || losses.is_given_up(self.id.source, frame);
+        let follows_a_gap = |frame: u64| frame > 0 && is_gap(frame - 1);
         self.copies.advance(agent, limit, follows_a_gap, |frame, label| {
             self.replicated_beyond.insert(frame, label.len);
             // One node may have had no copy to compare it with, while two others took it.

@@ -113,13 +113,13 @@ impl Ingest {
         adoption: &Adoption,
         since: &mut Option<Time>,
     ) -> Result<Option<bool>, RequestError> {
-        let Adoption { ref found, roster: scanned, write_offs, .. } = *adoption;
+        let Adoption { ref found, roster: scanned, is_partial, .. } = *adoption;
         let (roster, extent) = (&seen.view().roster, found.extent);
         let is_first = seen.view().sources[source].adoptions.latest().is_none();
         // A node that has returned since may have replicated blocks that the recovery scan did not see. One that returns
         // later learns what is overruled from the very view that lets it in.
         let has_returned = !is_first && roster.0.iter().any(|it| it.since > scanned);
-        if has_returned || write_offs.is_some_and(|version| version != roster.changed) {
+        if has_returned || (is_partial && scanned != roster.changed) {
             return Ok(Some(false));
         }
         // Outputs of these tokens may have been delivered, so they must not be given other bytes.

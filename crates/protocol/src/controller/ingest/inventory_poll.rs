@@ -22,7 +22,7 @@ use crate::model::block::SourceId;
 use crate::model::coverage::Coverage;
 use crate::model::frames::{frame_tokens, frames_name, input_shape, is_region_covered};
 use crate::model::resolved_view::ResolvedRun;
-use crate::model::view::{Adopted, Standing, View};
+use crate::model::view::{Adopted, View};
 use crate::settings::{RETRY_INTERVAL, heartbeat_interval};
 use crate::wire::inventory_poll::{Answer, Question};
 use crate::wire::request::{Reply, RequestError};
@@ -113,7 +113,7 @@ impl InventoryPoll {
             probed: question.probed.iter().map(|&token| (token, BTreeMap::new())).collect(),
             question,
             roster: view.roster.changed,
-            coverage: Coverage::new(view).without_write_offs(),
+            coverage: Coverage::of_the_rest(view),
             asked: BTreeMap::new(),
             held: Stretches::default(),
             replicated: Stretches::default(),
@@ -230,9 +230,8 @@ impl Ingest {
         // Until that is given up, the first gap may be a lost block.
         withheld(seen).next().is_none().then_some(())?;
         self.want_inventory_poll(seen, since);
-        // Until the blocks of nodes that are written off have been copied again, no other node can be spared.
-        let roster = &seen.view().roster;
-        let has_single_copies = roster.in_doubt().any(|node| roster[node].standing >= Standing::WrittenOff);
+        // Until the blocks of nodes that are passed over have been copied again, no other node can be spared.
+        let has_single_copies = seen.view().roster.in_doubt().any(|node| seen.view().is_passed_over(node));
         let is_enough = |it: &&InventoryPoll| {
             if has_single_copies { it.coverage.has_heard_all() } else { it.is_conclusive() }
         };
@@ -356,7 +355,7 @@ impl Ingest {
         let inventory_poll = newest.filter(|it| it.question.version <= committed)?;
         if inventory_poll.asked.is_empty() {
             // The draft may have been edited again, under the same version, since the poll was made.
-            inventory_poll.coverage = Coverage::new(seen.view()).without_write_offs();
+            inventory_poll.coverage = Coverage::of_the_rest(seen.view());
         }
         let mut links = Vec::new();
         for node in inventory_poll.coverage.missing() {
@@ -461,8 +460,12 @@ mod tests {
         assert!(is_conclusive(&roster, &[1, 2, 3]) && !is_conclusive(&roster, &[0, 1, 2]));
         (roster.0[3].doubt, roster.0[3].state) = (DOUBT, State::Down);
         assert!(!is_conclusive(&roster, &[0, 1, 2]) && is_conclusive(&roster, &[0, 1, 2, 3]));
-        roster.0[3].standing = Standing::WrittenOff;
-        assert!(is_conclusive(&roster, &[0, 1, 2]));
+        let mut view = View::default();
+        *view.roster.edit(ViewVersion(1)) = roster;
+        view.ends.edit(ViewVersion(1)).passed_over.insert(NodeId(3));
+        let mut coverage = Coverage::of_the_rest(&view);
+        (0..3).for_each(|node| assert!(coverage.record(NodeId(node))));
+        assert!(coverage.is_conclusive());
     }
 
     #[test]

@@ -21,7 +21,7 @@ use crate::controller::observed::Observed;
 use crate::model::block::SourceId;
 use crate::model::frames::{frame_of, frame_tokens};
 use crate::model::touches::tokens_used;
-use crate::model::view::{Adopted, Member, Resumption, SourceEntry, Standing, State, UnprovenEnd, Waiver};
+use crate::model::view::{Adopted, Member, Resumption, SourceEntry, State, UnprovenEnd, Waiver};
 use crate::wire::report::{ClientReport, SourceReport};
 use crate::wire::request::Adoption;
 
@@ -56,8 +56,9 @@ impl SentTokens {
     }
 }
 
-fn may_have_lost_its_disk(member: &Member) -> bool {
-    member.doubt.is_some_and(|doubt| doubt.has_restarted || member.standing >= Standing::WrittenOff)
+fn may_have_lost_its_disk(seen: Observed, node: NodeId) -> bool {
+    seen.view().roster[node].doubt.is_some_and(|doubt| doubt.has_restarted)
+        || seen.view().is_passed_over(node)
 }
 
 /// Whether the nodes for which `is_lost` holds can have had both copies of a block.
@@ -69,11 +70,11 @@ fn can_take_a_pair(seen: Observed, is_lost: impl Fn(NodeId, &Member) -> bool) ->
 /// The waiver that sources need, now that a node has restarted without proof of its disk. `None` if it can be spared.
 pub fn waiver_after_restart(seen: Observed, restarted: NodeId) -> Option<Waiver> {
     let emptied = &seen.view().ends.emptied;
-    let is_known_lost = |node, member: &Member| {
-        may_have_lost_its_disk(member) && (emptied.contains(&node) || member.standing == Standing::Expelled)
+    let is_known_lost = |node, _: &Member| {
+        may_have_lost_its_disk(seen, node) && (emptied.contains(&node) || seen.view().is_passed_over(node))
     };
     let is_loss = emptied.contains(&restarted) && can_take_a_pair(seen, is_known_lost);
-    can_take_a_pair(seen, |_, member| may_have_lost_its_disk(member)).then_some(if is_loss {
+    can_take_a_pair(seen, |node, _| may_have_lost_its_disk(seen, node)).then_some(if is_loss {
         Waiver::Awaited
     } else {
         Waiver::Needless
@@ -152,13 +153,13 @@ pub fn resumption(seen: Observed, source: SourceId, adoption: &Adoption) -> Opti
     let (view, entry) = (seen.view(), &seen.view().sources[source]);
     let waiver = view.ends.unproven.get(&source).map(|end| end.waiver);
     let is_damaged =
-        |node, member: &Member| may_have_lost_its_disk(member) || has_unreadable_copies(seen, node);
-    let is_unproven = waiver.is_some() || adoption.write_offs.is_some() || can_take_a_pair(seen, is_damaged);
+        |node, _: &Member| may_have_lost_its_disk(seen, node) || has_unreadable_copies(seen, node);
+    let is_unproven = waiver.is_some() || adoption.is_partial || can_take_a_pair(seen, is_damaged);
     (is_unproven && !adoption.is_renewal && entry.may_have_untold_tokens()).then(|| Resumption {
         version: seen.log.next(),
         source,
         from: first_open_token(seen, source, entry, &adoption.found),
         limit: view.marks.limit,
-        follows_a_loss: waiver > Some(Waiver::Needless) || adoption.write_offs.is_some(),
+        follows_a_loss: waiver > Some(Waiver::Needless) || adoption.is_partial,
     })
 }

@@ -1,33 +1,30 @@
-//! Finds the input that has lost both its copies, and decides what giving it up takes.
+//! Finds what the run needs and cannot read, and decides what giving it up takes.
 //!
-//! Once more nodes are in doubt than can be spared, or a copy cannot be read, the view lists them as *suspects*. The
-//! nodes are then [surveyed](crate::wire::survey) again and again. What two surveys in a row have not found is *missing*,
-//! and `status` says so. It may still come back with a node, until it is [given up](crate::model::view::Losses).
-//! [`ends`] is about the tokens of which no leader has heard. `steps/membership.rs` writes those decisions into the view.
+//! The [`census`] says what is *missing*, and since when, and `status` names that. It may still come back with a node,
+//! until it is [given up](crate::model::view::Losses). Giving up concerns input, and never a node: one that returns
+//! serves again. [`ends`] is about the tokens of which no leader has heard. `steps/losses.rs` writes those decisions
+//! into the view.
 
+mod census;
 pub mod ends;
 mod survey;
-
-use std::collections::BTreeMap;
 
 use retune_compiler::NodeId;
 use retune_graph::Position;
 
+use self::census::Census;
 use self::ends::{SentTokens, has_gone, known_tokens, withheld};
-use self::survey::{Findings, Survey, has_snapshot};
+use self::survey::{Thing, absent_nodes, has_snapshot};
 use crate::controller::ingest::sources::UNREPORTED_FRAMES;
 use crate::controller::observed::Observed;
 use crate::machine::ms;
 use crate::model::block::SourceId;
 use crate::model::frames::{first_frame_needed, frame_tokens};
-use crate::model::view::{Blocks, Loss, Member, Standing, Waiver};
-use crate::settings::RETRY_INTERVAL;
-use crate::wire::status::{LossStatus, Missing, SourceEnd};
+use crate::model::view::{Blocks, Loss, TableEntry};
+use crate::wire::status::{LossStatus, Missing, MissingTable, SourceEnd};
 use crate::wire::survey::{Answer, Question};
 use crate::{Link, Time};
 
-/// Surveys take at most one of so many parts of the time, however deep the backlog.
-const SURVEY_TIME_PARTS: u32 = 5;
 /// The names of the suspects may take this much of the view. Any further ones go unnamed.
 const MAX_SUSPECTS_BYTES: usize = 1024;
 /// A new leader gives nothing up for this long while a reader has yet to say how far it has got.
@@ -36,103 +33,99 @@ const RECONNECT_GRACE: Time = ms(3000);
 /// What this leader has found out about lost input.
 #[derive(Default)]
 pub struct LossWatch {
-    /// Since when each node has been quiet, in doubt or unable to read a copy.
-    troubled: BTreeMap<NodeId, Time>,
-    /// The latest of those times for any node that has become a suspect.
-    since: Time,
-    survey: Option<Survey>,
-    next_survey: Time,
-    /// Those of the last survey, and those on which the last two agree.
-    latest: Option<Findings>,
-    confirmed: Findings,
+    census: Census,
+    /// The last suspects that the view has listed. A loss may come to light only after they were cleared.
+    last_suspects: Vec<String>,
+    /// Since when the time of something has been up.
+    overdue_since: Option<Time>,
     grace_ends: Time,
     /// The frame after the last that a connected reader had output of, when input was last given up.
     read_until: u64,
     pub sent: SentTokens,
 }
 
+/// What one `give-up` takes.
+#[derive(Default)]
+pub struct Sacrifice {
+    pub loss: Option<Loss>,
+    /// The nodes for which sources are to wait no longer.
+    pub nodes: Vec<NodeId>,
+    /// The sources whose successors may go on from an unproven end.
+    pub ends: Vec<SourceId>,
+}
+
+impl Sacrifice {
+    pub fn is_empty(&self) -> bool {
+        self.loss.is_none() && self.nodes.is_empty() && self.ends.is_empty()
+    }
+}
+
 fn has_unreadable_copies(seen: Observed, node: NodeId) -> bool {
     seen.report(node).is_some_and(|report| report.unreadable_copies > 0)
 }
 
-/// Whether a source that restarts has to wait for this node.
-pub fn is_waited_for(member: &Member) -> bool {
-    member.is_awaited() && member.standing < Standing::WrittenOff
+/// Whether more nodes are in doubt than can be spared, or a copy cannot be read.
+fn may_have_lost(seen: Observed) -> bool {
+    let roster = &seen.view().roster;
+    !seen.view().can_spare(roster.in_doubt()) || roster.alive().any(|node| has_unreadable_copies(seen, node))
 }
 
 impl LossWatch {
+    /// A new leader gives what is missing its full time.
+    pub fn of_new_leader(now: Time) -> LossWatch {
+        LossWatch { grace_ends: now + RECONNECT_GRACE, ..LossWatch::default() }
+    }
+
     /// Returns the suspects that the view is to list. Call with every tick, before doubts are cleared.
     pub fn suspects(&mut self, seen: Observed) -> Vec<String> {
-        let (view, roster) = (seen.view(), &seen.view().roster);
-        let is_suspect = |node: NodeId| roster[node].doubt.is_some() || has_unreadable_copies(seen, node);
-        let is_troubled = |&node: &NodeId| is_suspect(node) || seen.is_quiet(node);
-        let troubled = roster.iter().map(|(node, _)| node).filter(is_troubled);
-        self.troubled = troubled.map(|node| (node, *self.troubled.get(&node).unwrap_or(&seen.now))).collect();
-
-        let suspects = self.troubled.iter().filter(|&(&node, _)| is_suspect(node));
-        let may_have_lost = !view.can_spare(roster.in_doubt())
-            || suspects.clone().any(|(&node, _)| has_unreadable_copies(seen, node));
-        // A gap may be a block that was stored out of order. It shows as missing only once those before it are stored.
-        let is_settled = self.confirmed.roster == roster.changed
-            && self.confirmed.gaps.is_empty()
-            && view.ends.unproven.values().all(|end| end.waiver == Waiver::Needless)
-            && self.latest.as_ref().is_some_and(|it| it.is_clear() && it.began >= self.since);
-        let mut names = if is_settled && !may_have_lost { Vec::new() } else { view.losses.suspects.clone() };
-        for (&node, &since) in suspects.filter(|_| may_have_lost) {
-            self.since = self.since.max(since);
-            let name = &roster[node].profile.name;
+        let (view, found, may_have_lost) = (seen.view(), &self.census.confirmed, may_have_lost(seen));
+        let mut names = view.losses.suspects.clone();
+        if !found.is_clear() && names.is_empty() {
+            names.clone_from(&self.last_suspects);
+        }
+        if found.is_clear() && !may_have_lost {
+            // A gap may be a block that was stored out of order. It shows as missing only once those before it are stored.
+            let is_settled =
+                self.census.is_current(seen) && found.gaps.is_empty() && found.unknown.is_empty();
+            return if is_settled { Vec::new() } else { names };
+        }
+        let is_suspect = |node| view.roster[node].doubt.is_some() || has_unreadable_copies(seen, node);
+        for (_, member) in view.roster.iter().filter(|&(node, _)| is_suspect(node)) {
+            let name = &member.profile.name;
             let bytes: usize = names.iter().chain([name]).map(|name| name.len() + 2).sum();
             if !names.contains(name) && bytes <= MAX_SUSPECTS_BYTES {
                 names.push(name.clone());
             }
         }
+        self.last_suspects.clone_from(&names);
         names
     }
 
-    /// A new leader gives missing input its full time.
-    pub fn of_new_leader(now: Time) -> LossWatch {
-        LossWatch { since: now, grace_ends: now + RECONNECT_GRACE, ..LossWatch::default() }
-    }
-
-    /// Carries the surveys on. Returns the question, and the links of the nodes to send it to now.
+    /// Carries the census on. Returns the question, and the links of the nodes to send it to now.
     pub fn survey(&mut self, seen: Observed) -> Option<(&Question, Vec<Link>)> {
-        let (now, roster) = (seen.now, seen.view().roster.changed);
-        let Some(run) = seen.log.draft.run.as_ref().filter(|_| !seen.view().losses.suspects.is_empty())
-        else {
-            (self.survey, self.latest, self.confirmed) = Default::default();
-            return None;
-        };
-        self.survey.take_if(|survey| survey.roster != roster);
-        self.latest.take_if(|latest| latest.roster != roster);
-        if let Some(findings) = self.survey.as_mut().and_then(|survey| survey.advance(seen, run)) {
-            self.next_survey = now;
-            if let Some(earlier) = &self.latest {
-                self.confirmed = earlier.confirmed_by(&findings);
-                self.next_survey += RETRY_INTERVAL.max((now - findings.began) * (SURVEY_TIME_PARTS - 1));
-            }
-            (self.survey, self.latest) = (None, Some(findings));
-        }
-        // The draft may still be edited under the version of its roster.
-        let is_due =
-            (now >= self.next_survey || self.latest.is_none()) && roster <= seen.log.committed.version();
-        if self.survey.is_none() && is_due {
-            self.survey = Some(Survey::new(seen, run));
-        }
-        Some(self.survey.as_mut()?.due_question(seen))
+        self.census.advance(seen)
     }
 
     pub fn hear(&mut self, node: NodeId, answer: Answer) {
-        self.survey.iter_mut().for_each(|survey| survey.hear(node, answer.clone()));
+        self.census.hear(node, answer);
     }
 
-    /// Whether two surveys agree that began at `since` or later, under the present roster, and with all that readers have told.
-    pub fn is_informed_since(&self, seen: Observed, since: Time) -> bool {
+    /// Whether the census has been taken anew from `since` on, and with all that readers have told.
+    pub fn is_informed_since(&mut self, seen: Observed, since: Time) -> bool {
         let are_readers_heard = || seen.view().subscriptions.iter().all(|it| seen.consumer_of(it).is_some());
         let is_surveyed = |(source, &known)| !has_gone(seen, source) || known_tokens(seen, source) <= known;
-        self.confirmed.roster == seen.view().roster.changed
-            && self.confirmed.began >= since
+        self.census.is_fresh(seen, since)
             && (seen.now >= self.grace_ends || are_readers_heard())
-            && self.confirmed.known.iter().enumerate().all(is_surveyed)
+            && self.census.confirmed.known.iter().enumerate().all(is_surveyed)
+    }
+
+    /// Whether the nodes that answer have all that any output needs.
+    pub fn has_all(&self, seen: Observed) -> bool {
+        seen.log.draft.run.is_some()
+            && self.census.is_current(seen)
+            && self.census.confirmed.unknown.is_empty()
+            && self.needed(seen).next().is_none()
+            && self.missing_tables(seen).next().is_none()
     }
 
     /// The missing blocks from `first_frame` on.
@@ -140,53 +133,87 @@ impl LossWatch {
         let is_news = move |&(source, frame): &(SourceId, u64)| {
             frame >= first_frame && !seen.view().losses.is_given_up(source, frame)
         };
-        self.confirmed.missing.blocks().filter(is_news)
+        self.census.confirmed.missing.blocks().filter(is_news)
     }
 
     fn lacks_snapshot(&self, seen: Observed) -> bool {
-        self.confirmed.lacks_snapshot && !has_snapshot(seen)
+        self.census.confirmed.others.contains(&Thing::Snapshot)
+            && has_snapshot(seen, seen.running()) != Some(true)
     }
 
-    /// Whether some output needs what is missing. Input that is kept only for dumps never has to be given up.
-    fn holds_up_output(&self, seen: Observed) -> bool {
-        let needed = first_frame_needed(&seen.running().graph, seen.view().marks.floor);
-        self.missing_from(seen, needed).next().is_some()
-            || self.lacks_snapshot(seen)
-            || withheld(seen).next().is_some()
+    fn missing_tables<'a>(&self, seen: Observed<'a>) -> impl Iterator<Item = &'a TableEntry> {
+        let is_missing =
+            |entry: &&TableEntry| self.census.confirmed.others.contains(&Thing::Table(entry.hash));
+        seen.view().tables.iter().filter(|entry| entry.is_kept()).filter(is_missing)
     }
 
-    /// Whether the run has waited for lost input for as long as it was told to.
-    pub fn is_time_up(&self, seen: Observed) -> bool {
-        let view = seen.view();
-        let holds_up_a_source = || {
-            view.sources.iter().any(|source| source.adoptions.latest().is_some() && !source.is_decided())
-                && view.roster.0.iter().any(is_waited_for)
-                && !view.can_spare(view.roster.in_doubt())
+    /// What is missing, is needed by some output, and can be given up. Input that is kept only for dumps never has to be.
+    fn needed(&self, seen: Observed) -> impl Iterator<Item = Thing> {
+        let (view, is_any) = (seen.view(), !self.census.confirmed.missing.is_empty());
+        let first = if is_any { first_frame_needed(&seen.running().graph, view.marks.floor) } else { 0 };
+        let blocks = self.missing_from(seen, first).map(|(source, frame)| Thing::Block(source, frame));
+        blocks.chain(self.lacks_snapshot(seen).then_some(Thing::Snapshot))
+    }
+
+    /// What is to be given up because the run has waited for it as long as it was told to. That takes a fresh census.
+    pub fn overdue(&mut self, seen: Observed) -> Option<Sacrifice> {
+        let (view, missed_by) = (seen.view(), seen.now.checked_sub(seen.view().losses.give_up_after?)?);
+        let is_scanning = view.sources.iter().any(|it| it.adoptions.latest().is_some() && !it.is_decided());
+        let is_source_held = (is_scanning && may_have_lost(seen)) || withheld(seen).next().is_some();
+        let due = |watch: &LossWatch, missed_by| {
+            let sacrifice = watch.sacrifice(seen, missed_by);
+            let is_output_held = watch.needed(seen).any(|thing| watch.was_missed_by(thing, missed_by));
+            (is_output_held || (is_source_held && !sacrifice.is_empty())).then_some(sacrifice)
         };
-        view.losses.give_up_after.is_some_and(|wait| seen.now >= self.since + wait)
-            && (self.holds_up_output(seen) || holds_up_a_source())
-            && self.is_informed_since(seen, self.since)
+        if !(is_source_held || self.needed(seen).next().is_some()) || due(self, missed_by).is_none() {
+            self.overdue_since = None;
+            return None;
+        }
+        let since = *self.overdue_since.get_or_insert(seen.now);
+        self.is_informed_since(seen, since).then_some(())?;
+        self.overdue_since = None;
+        due(self, missed_by)
     }
 
-    /// What is to be given up now, if anything.
-    pub fn loss(&self, seen: Observed) -> Option<Loss> {
-        let (view, graph) = (seen.view(), &seen.running().graph);
+    fn was_missed_by(&self, thing: Thing, time: Time) -> bool {
+        self.census.missed_since(thing).is_some_and(|since| since <= time)
+    }
+
+    /// What there is to give up, of the things that were first missed by that time.
+    pub fn sacrifice(&self, seen: Observed, missed_by: Time) -> Sacrifice {
+        let (view, graph, found) = (seen.view(), &seen.running().graph, &self.census.confirmed);
+        let is_due = |thing| self.was_missed_by(thing, missed_by);
         let (floor, needed) = (view.marks.floor, first_frame_needed(graph, view.marks.floor));
         // After a power cut that one machine does not survive, all are in doubt, but the others still have everything.
         let down = view.roster.in_doubt().filter(|&node| !view.roster.is_alive(node));
         let has_lost_a_pair =
-            !self.confirmed.missing.is_empty() || !view.can_spare(down) || withheld(seen).next().is_some();
-        let unknown = (0..self.confirmed.reach.len()).flat_map(|source| {
+            !found.missing.is_empty() || !view.can_spare(down) || withheld(seen).next().is_some();
+        let unknown = (0..found.reach.len()).flat_map(|source| {
             let frames = self.possibly_acknowledged(seen, source, has_lost_a_pair);
             frames.into_iter().map(move |frame| (source, frame))
         });
-        let unknown =
-            unknown.filter(|&(source, frame)| frame >= needed && !view.losses.is_given_up(source, frame));
-        let blocks = Blocks::from_iter(self.missing_from(seen, needed).chain(unknown));
+        let mut unknown = Vec::from_iter(
+            unknown.filter(|&(source, frame)| frame >= needed && !view.losses.is_given_up(source, frame)),
+        );
+        let may_matter = may_have_lost(seen) || !found.is_clear();
+        let mut nodes = Vec::from_iter(absent_nodes(seen).filter(|_| may_matter));
+        let mut ends = Vec::from_iter(view.ends.awaiting_waiver());
+        // A successor may write whatever is not given up when its wait ends, so these go together.
+        let is_young = |&(source, frame): &(SourceId, u64)| {
+            self.census.missed_since(Thing::Block(source, frame)).is_some_and(|since| since > missed_by)
+        };
+        let mut waits = nodes.iter().copied().map(Thing::Node).chain(ends.iter().copied().map(Thing::End));
+        if !waits.all(is_due) || unknown.iter().any(is_young) {
+            (nodes, ends, unknown) = Default::default();
+        }
+        let missing =
+            self.missing_from(seen, needed).filter(|&(source, frame)| is_due(Thing::Block(source, frame)));
+        let blocks = Blocks::from_iter(missing.chain(unknown));
         // The snapshot has taken in the real samples of such a frame, and no input could give bits that come of both.
         let is_behind_snapshot = !blocks.is_empty() && blocks.span().start * graph.frame < floor.0;
-        let restarts = self.lacks_snapshot(seen) || (is_behind_snapshot && graph.is_sequential());
-        (restarts || !blocks.is_empty()).then(|| Loss {
+        let restarts = (self.lacks_snapshot(seen) && is_due(Thing::Snapshot))
+            || (is_behind_snapshot && graph.is_sequential());
+        let loss = (restarts || !blocks.is_empty()).then(|| Loss {
             version: seen.log.next(),
             nodes: view.losses.suspects.clone(),
             blocks,
@@ -194,7 +221,8 @@ impl LossWatch {
             restart: restarts.then_some(floor),
             exposed_until: None,
             is_summary: false,
-        })
+        });
+        Sacrifice { loss, nodes, ends }
     }
 
     /// The frames that a source which has gone is known to have sent, and that no node has. They may have been acknowledged
@@ -206,9 +234,10 @@ impl LossWatch {
         }
         let tokens = |frame: u64| frame_tokens(&run.graph, entry.input, frame);
         let was_found = |frame| entry.adoptions.found_until(tokens(frame).start) > tokens(frame).start;
-        let gaps = self.confirmed.gaps.blocks().filter(|&(other, _)| other == source).map(|(_, frame)| frame);
-        let scanned =
-            (self.confirmed.reach[source]..).take_while(|&it| tokens(it).start < entry.adoptions.reach());
+        let gaps =
+            self.census.confirmed.gaps.blocks().filter(|&(other, _)| other == source).map(|(_, frame)| frame);
+        let scanned = (self.census.confirmed.reach[source]..)
+            .take_while(|&it| tokens(it).start < entry.adoptions.reach());
         let frames =
             gaps.filter(|&it| has_lost_a_pair || was_found(it)).chain(scanned.filter(|&it| was_found(it)));
         frames
@@ -220,17 +249,25 @@ impl LossWatch {
     pub fn missing(&self, seen: Observed) -> Option<Missing> {
         let view = seen.view();
         let blocks = Blocks::from_iter(self.missing_from(seen, view.marks.first_frame));
-        let (lacks_snapshot, holds_up_output) = (self.lacks_snapshot(seen), self.holds_up_output(seen));
-        let left = view.losses.give_up_after.map(|wait| (self.since + wait).saturating_sub(seen.now));
+        let ends = withheld(seen).map(Thing::End);
+        let waits =
+            Vec::from_iter(self.needed(seen).chain(ends).map(|thing| self.census.missed_since(thing)));
+        let first = waits.iter().map(|since| since.unwrap_or(seen.now)).min();
+        let left =
+            first.zip(view.losses.give_up_after).map(|(since, wait)| (since + wait).saturating_sub(seen.now));
         let unproven = withheld(seen).map(|it| SourceEnd::of(&seen.log.draft, it, known_tokens(seen, it)));
-        let unproven = Vec::from_iter(unproven);
-        (lacks_snapshot || !blocks.is_empty() || !unproven.is_empty()).then(|| Missing {
+        let tables =
+            Vec::from_iter(self.missing_tables(seen).map(|it| MissingTable::of(&seen.log.draft, it)));
+        let holds_up_output = !waits.is_empty() || !tables.is_empty();
+        (holds_up_output || !blocks.is_empty()).then(|| Missing {
             nodes: view.losses.suspects.clone(),
             input: LossStatus::input_of(&seen.log.draft, &blocks),
-            snapshot: lacks_snapshot.then_some(view.marks.floor.0),
-            unproven,
+            snapshot: self.lacks_snapshot(seen).then_some(view.marks.floor.0),
+            tables,
+            unproven: unproven.collect(),
             holds_up_output,
-            give_up_in_seconds: left.filter(|_| holds_up_output).map(|left| left.as_secs_f64()),
+            can_be_given_up: !waits.is_empty(),
+            give_up_in_seconds: left.map(|left| left.as_secs_f64()),
         })
     }
 
@@ -276,8 +313,9 @@ mod tests {
             strays: Vec::from_iter(std::iter::once(4 * FRAME..5 * FRAME)),
         };
         view.sources.edit(ViewVersion(1))[0].adoptions.push(Incarnation(2), found);
-        let nothing = Findings { reach: vec![0], ..Findings::default() };
-        let loss = LossWatch { confirmed: nothing, ..LossWatch::default() }.loss(Scene::new(view).seen());
+        let mut watch = LossWatch::default();
+        watch.census.confirmed.reach = vec![0];
+        let loss = watch.sacrifice(Scene::new(view).seen(), Time::ZERO).loss;
         assert!(loss.unwrap().blocks.stretches().eq([(0, 0..2), (0, 4..5)]));
     }
 }

@@ -1,23 +1,38 @@
 //! The leader's part in one [survey](crate::wire::survey).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use retune_compiler::NodeId;
 
 use super::ends::known_tokens;
 use crate::controller::observed::Observed;
-use crate::model::block::SourceId;
+use crate::model::block::{Hash, SourceId};
 use crate::model::frames::{frame_of, frame_tokens};
 use crate::model::resolved_view::ResolvedRun;
 use crate::model::view::Blocks;
 use crate::settings::RETRY_INTERVAL;
+use crate::wire::report::NodeReport;
 use crate::wire::survey::{Answer, PAGE_BITS, Question};
 use crate::{Link, Time, ViewVersion};
+
+/// Something that a run can lack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Thing {
+    Block(SourceId, u64),
+    /// The one at the floor.
+    Snapshot,
+    Table(Hash),
+    /// The word of a node that is down, on what it holds.
+    Node(NodeId),
+    /// The proof of where a source stopped.
+    End(SourceId),
+}
 
 pub(super) struct Survey {
     question: Question,
     /// The version of the roster. A node may lose blocks with any change of it, so answers count only while it stands.
     pub roster: ViewVersion,
+    pub pages: u32,
     /// The frame after the last page.
     end: u64,
     /// The nodes that have yet to answer for this page, and when each is to be asked.
@@ -42,9 +57,9 @@ pub(super) struct Findings {
     pub reach: Vec<u64>,
     /// For each source, the tokens that were looked for.
     pub known: Vec<u64>,
-    /// Both are false while some node has yet to say.
-    pub lacks_snapshot: bool,
-    pub has_snapshot: bool,
+    /// All that is no block, and those of which some node has yet to say.
+    pub others: BTreeSet<Thing>,
+    pub unknown: Vec<Thing>,
 }
 
 impl Findings {
@@ -57,13 +72,23 @@ impl Findings {
             began: self.began,
             missing: later.missing.blocks().filter(is_in_both).collect(),
             gaps: later.gaps.blocks().filter(is_in_both).collect(),
-            lacks_snapshot: self.lacks_snapshot && later.lacks_snapshot,
+            others: &self.others & &later.others,
             ..later.clone()
         }
     }
 
+    pub fn missed(&self) -> impl Iterator<Item = Thing> {
+        let blocks = self.missing.blocks().chain(self.gaps.blocks());
+        blocks.map(|(source, frame)| Thing::Block(source, frame)).chain(self.others.iter().copied())
+    }
+
     pub fn is_clear(&self) -> bool {
-        self.missing.is_empty() && self.has_snapshot
+        self.missing.is_empty() && self.others.iter().all(|thing| matches!(thing, Thing::Node(_)))
+    }
+
+    /// Whether it has missed something that only another survey can confirm.
+    pub fn has_news_for(&self, confirmed: &Findings) -> bool {
+        self.missing != confirmed.missing || self.others != confirmed.others
     }
 }
 
@@ -78,6 +103,7 @@ impl Survey {
         let mut survey = Survey {
             question: Question { began: seen.now, run: run.id, version, frames: first..first, known },
             roster: view.roster.changed,
+            pages: 0,
             end: reach.iter().copied().fold(seen.newest_frame(run) + 1, u64::max),
             unheard: BTreeMap::new(),
             held: Vec::new(),
@@ -90,12 +116,12 @@ impl Survey {
     }
 
     fn begin_page(&mut self, seen: Observed) {
-        let (first, roster) = (self.question.frames.end, &seen.view().roster);
+        let first = self.question.frames.end;
+        self.pages += 1;
         let frames = (PAGE_BITS / self.question.known.len().max(1) as u64).max(1);
         self.question.frames = first..self.end.min(first + frames);
         self.held = self.question.empty_answer().held;
-        // One that is down for its disk still runs, and may have the last copy.
-        let asked = roster.readable().filter(|&node| roster.is_alive(node) || !seen.is_quiet(node));
+        let asked = seen.view().roster.readable().filter(|&node| is_asked(seen, node));
         self.unheard = asked.map(|node| (node, seen.now)).collect();
     }
 
@@ -120,7 +146,7 @@ impl Survey {
     /// Goes on to the next page once all have answered. Returns the findings after the last.
     pub fn advance(&mut self, seen: Observed, run: &ResolvedRun) -> Option<Findings> {
         let view = seen.view();
-        self.unheard.retain(|&node, _| view.roster.is_alive(node) || !seen.is_quiet(node));
+        self.unheard.retain(|&node, _| is_asked(seen, node));
         if !self.unheard.is_empty() {
             return None;
         }
@@ -128,11 +154,13 @@ impl Survey {
         let frames = self.question.frames.start.max(view.marks.first_frame)..self.question.frames.end;
         for (source, (entry, &known)) in view.sources.iter().zip(&self.question.known).enumerate() {
             for frame in frames.clone() {
-                let ((byte, bit), tokens) =
-                    (self.question.place(source, frame), frame_tokens(&run.graph, entry.input, frame));
+                let (byte, bit) = self.question.place(source, frame);
                 if self.held[byte] & bit != 0 {
                     self.reach[source] = self.reach[source].max(frame + 1);
-                } else if !tokens.is_empty() && !view.losses.is_given_up(source, frame) {
+                } else if let tokens = frame_tokens(&run.graph, entry.input, frame)
+                    && !tokens.is_empty()
+                    && !view.losses.is_given_up(source, frame)
+                {
                     if tokens.start < known { &mut self.missing } else { &mut self.gaps }
                         .push((source, frame));
                 }
@@ -143,6 +171,8 @@ impl Survey {
             return None;
         }
         let gaps = self.gaps.iter().copied().filter(|&(source, frame)| frame < self.reach[source]);
+        let others = other_things(seen, run);
+        let those = |is_found| others.iter().filter(move |it| it.1 == is_found).map(|it| it.0);
         Some(Findings {
             roster: self.roster,
             began: self.question.began,
@@ -150,30 +180,55 @@ impl Survey {
             gaps: gaps.collect(),
             reach: self.reach.clone(),
             known: self.question.known.clone(),
-            lacks_snapshot: lacks_snapshot(seen, run),
-            has_snapshot: run.snapshot.is_empty() || has_snapshot(seen),
+            others: those(Some(false)).collect(),
+            unknown: those(None).collect(),
         })
     }
 }
 
-/// Whether the state at the floor is zeros, or a live node says that it has a snapshot there or later.
-pub(super) fn has_snapshot(seen: Observed) -> bool {
-    let (view, floor) = (seen.view(), seen.view().marks.floor);
-    let has_it =
-        |node| seen.report(node).is_some_and(|report| report.snapshots.iter().any(|&at| at >= floor));
-    view.losses.restarts_at(floor) || view.roster.alive().any(has_it)
+/// One that is down for its disk still runs, and may have the last copy.
+fn is_asked(seen: Observed, node: NodeId) -> bool {
+    seen.view().roster.is_alive(node) || !(seen.is_quiet(node) || seen.membership.has_other_graph(node))
 }
 
-/// Whether every live node has reported under the present roster, and none has the snapshot at the floor.
-fn lacks_snapshot(seen: Observed, run: &ResolvedRun) -> bool {
-    let (view, floor) = (seen.view(), seen.view().marks.floor);
-    let lacks = |node| match seen.membership.reports().get(&node).filter(|it| it.run == Some(run.id)) {
-        _ if !view.roster.is_alive(node) && seen.is_quiet(node) => true,
-        // A node lists only the snapshots that its own marks name, and those trail ours.
-        Some(report) => {
-            report.version >= view.roster.changed && report.snapshots.iter().all(|&at| at < floor)
+/// The nodes that a source which restarts would wait for in vain.
+pub(super) fn absent_nodes(seen: Observed<'_>) -> impl Iterator<Item = NodeId> {
+    let can_read = move |node| seen.membership.reports().get(&node).is_some_and(|it| it.disk.is_readable());
+    let waited_for = seen.view().roster.in_doubt().filter(move |&node| seen.view().is_waited_for(node));
+    waited_for.filter(move |&node| !(is_asked(seen, node) && can_read(node)))
+}
+
+/// What the run needs apart from blocks, each with whether it is there. That is `None` while some node has yet to say.
+fn other_things(seen: Observed, run: &ResolvedRun) -> Vec<(Thing, Option<bool>)> {
+    let view = seen.view();
+    // Before the first plan, the tables are still on their way to the nodes.
+    let tables = view.tables.iter().filter(|entry| entry.is_kept() && !view.plans.log.is_empty());
+    let tables =
+        tables.map(|it| (Thing::Table(it.hash), is_shown(seen, |has| has.tables.contains(&it.hash))));
+    let ends = view.ends.awaiting_waiver().map(Thing::End);
+    let unheard = absent_nodes(seen).map(Thing::Node).chain(ends).map(|thing| (thing, Some(false)));
+    tables.chain(unheard).chain([(Thing::Snapshot, has_snapshot(seen, run))]).collect()
+}
+
+/// Whether the state at the floor is zeros, or some node has a snapshot there or later.
+pub(super) fn has_snapshot(seen: Observed, run: &ResolvedRun) -> Option<bool> {
+    let floor = seen.view().marks.floor;
+    if run.snapshot.is_empty() || seen.view().losses.restarts_at(floor) {
+        return Some(true);
+    }
+    // A node lists only the snapshots that its own marks name, and those trail ours.
+    is_shown(seen, |report| report.snapshots.iter().any(|&at| at >= floor))
+}
+
+/// Whether a node that can read its disk `has` something. `None` if none has, and some have yet to report under this roster.
+fn is_shown(seen: Observed, has: impl Fn(&NodeReport) -> bool) -> Option<bool> {
+    let (view, mut have_all_said) = (seen.view(), true);
+    for node in view.roster.readable().filter(|&node| is_asked(seen, node)) {
+        let report = seen.membership.reports().get(&node).filter(|it| it.run == view.run_id());
+        if report.is_some_and(|it| it.disk.is_readable() && has(it)) {
+            return Some(true);
         }
-        None => false,
-    };
-    !run.snapshot.is_empty() && !view.losses.restarts_at(floor) && view.roster.readable().all(lacks)
+        have_all_said &= report.is_some_and(|it| it.version >= view.roster.changed);
+    }
+    have_all_said.then_some(false)
 }

@@ -13,7 +13,7 @@ use super::leaving::scarce;
 use crate::ViewVersion;
 use crate::controller::observed::Observed;
 use crate::model::frames::{frame_of, frame_tokens};
-use crate::model::view::{Doubt, Member, Standing, View};
+use crate::model::view::{Doubt, Member, View};
 use crate::wire::report::ClientReport;
 
 pub fn new_doubt(seen: Observed, has_restarted: bool) -> Option<Doubt> {
@@ -22,12 +22,15 @@ pub fn new_doubt(seen: Observed, has_restarted: bool) -> Option<Doubt> {
 }
 
 /// The nodes that need be in doubt no longer, since their blocks have been copied again or freed.
-pub fn settled_doubts(seen: Observed) -> Vec<NodeId> {
+/// `has_all` says that the others are known to have all that any output needs.
+pub fn settled_doubts(seen: Observed, has_all: bool) -> Vec<NodeId> {
     let view = seen.view();
     let doubts: Vec<(NodeId, Doubt)> =
         view.roster.iter().filter_map(|(node, member)| Some((node, member.doubt?))).collect();
     let Some(newest) = doubts.iter().map(|(_, doubt)| doubt.version).max() else { return Vec::new() };
-    let is_made_good = match may_hide_blocks(view, view.roster.in_doubt()) {
+    // What only the nodes that are passed over may have is given up, or will be overruled.
+    let is_given_up = has_all && !view.roster.in_doubt().any(|node| view.is_waited_for(node));
+    let is_made_good = match may_hide_blocks(view, view.roster.in_doubt()) && !is_given_up {
         false => is_repaired(seen, newest),
         true => is_second_round(view, seen.membership.rescued) && is_rescued(seen),
     };
@@ -50,8 +53,7 @@ fn is_rescued(seen: Observed) -> bool {
         roster[node].doubt.is_some_and(|doubt| !doubt.has_restarted)
             && report.is_some_and(|report| report.repaired >= roster.changed)
     };
-    !roster.has_write_offs()
-        && !may_hide_blocks(view, roster.in_doubt().filter(|&node| !has_handed_over(node)))
+    !may_hide_blocks(view, roster.in_doubt().filter(|&node| !has_handed_over(node)))
         && is_repaired(seen, roster.changed)
         && scarce(seen, roster.serving()) == 0
 }
@@ -146,6 +148,6 @@ pub fn last_holders(seen: Observed) -> BTreeSet<NodeId> {
         return BTreeSet::new();
     }
     let is_absent = |node| !roster.is_alive(node) || seen.membership.detector().is_overdue(seen.now, node);
-    lost.retain(|&node| is_absent(node) && roster[node].standing < Standing::WrittenOff);
+    lost.retain(|&node| is_absent(node) && !seen.view().is_passed_over(node));
     lost
 }

@@ -5,7 +5,7 @@ use retune_compiler::NodeId;
 use super::doubts::new_doubt;
 use crate::controller::ingest::small_hosts::must_await_room;
 use crate::controller::observed::Observed;
-use crate::model::view::{Member, Profile, Standing, State};
+use crate::model::view::{Member, Profile, State};
 use crate::{JoinRefusal, Link, ViewVersion};
 
 /// A node that may join.
@@ -44,10 +44,8 @@ pub fn judge_join(
         tracing::warn!(name = profile.name, "a second node wants a name that is in use");
         return Err(Some(JoinRefusal::NameTaken));
     }
-    match &old {
-        Some(old) if old.boot == boot => return Ok(Joining { node, new_process: None }),
-        Some(old) if old.standing == Standing::Expelled => return Err(None),
-        _ => {}
+    if old.as_ref().is_some_and(|old| old.boot == boot) {
+        return Ok(Joining { node, new_process: None });
     }
     let is_disk_proven = old.as_ref().is_some_and(|old| Some(old.boot) == predecessor);
     tracing::info!(

@@ -166,23 +166,15 @@ fn has_work(seen: Observed, node: NodeId) -> bool {
         || seen.report(node).is_some_and(|report| report.usage.queue > 0)
 }
 
-/// The standing that `forget` gives a node, or why it is refused.
-pub fn standing_once_forgotten(
-    seen: Observed,
-    node: NodeId,
-    accept_loss: bool,
-) -> Result<Standing, RequestError> {
+/// Refuses a `forget` that is mistaken, or that may cost input which the operator has not given up.
+pub fn check_forget(seen: Observed, node: NodeId, accept_loss: bool) -> Result<(), RequestError> {
     let roster = &seen.view().roster;
     let (name, member) = (roster.name(node), &roster[node]);
     if roster.is_alive(node) {
         return Err(format!("{name} is not down; to take it out of service, drain it").into());
     }
-    let is_needed = member.is_awaited() && member.standing < Standing::WrittenOff;
-    if !accept_loss && member.standing == Standing::Member {
-        check_dispensable(seen, node)?;
-    }
-    let asked = if accept_loss && is_needed { Standing::WrittenOff } else { Standing::Forgotten };
-    Ok(asked.max(member.standing))
+    let is_given_up = accept_loss || member.standing != Standing::Member || seen.view().is_passed_over(node);
+    if is_given_up { Ok(()) } else { check_dispensable(seen, node) }
 }
 
 /// Whether a `forget` that came at that time should wait, since only this node or its host is lost and repair is under way.

@@ -118,14 +118,11 @@ impl Controller {
             Some(true) => {}
         }
         let resumption = resumption(self.observed(), source, &adoption);
-        let Adoption { found, write_offs, needs_jury, host, .. } = adoption;
+        let Adoption { found, needs_jury, host, .. } = adoption;
         let jury_bytes =
             if needs_jury && self.view().sources[source].jury.is_none() { Jury::MAX_BYTES } else { 0 };
         let resumption_bytes = resumption.as_ref().map_or(0, encoded_bytes);
         check_sources(self.view(), SourceEntry::adoption_bytes(&found) + jury_bytes + resumption_bytes)?;
-        if write_offs.is_some() {
-            self.expel_written_off();
-        }
         resumption.into_iter().for_each(|resumption| self.resume(resumption));
         if self.view().turns.has_moved(source) {
             // The frames of a sender that has only renewed its jury are where they were, and so are its successor's.

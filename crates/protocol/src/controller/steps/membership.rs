@@ -1,20 +1,15 @@
-//! Edits the roster as nodes join, fail, return and leave, and the record of the input that was lost with them.
-//! The decisions are made in `membership/` and `losses/`.
+//! Edits the roster as nodes join, fail, return and leave. The decisions are made in `membership/`.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use retune_compiler::NodeId;
 
-use super::requests::DONE;
 use crate::controller::Controller;
-use crate::controller::callers::admission::{check_room_for_node, room_for_losses};
-use crate::controller::deadlines::Cause;
+use crate::controller::callers::admission::check_room_for_node;
 use crate::controller::deadlines::Waited;
 use crate::controller::ingest::small_hosts;
 use crate::controller::log::edit;
-use crate::controller::losses::ends::{waiver_after_restart, with_all_writers};
-use crate::controller::losses::is_waited_for;
 use crate::controller::membership::doubts::{
     must_confirm_rescue, narrower_doubt_limit, new_doubt, settled_doubts,
 };
@@ -22,17 +17,14 @@ use crate::controller::membership::failed_disks::failed_disks;
 use crate::controller::membership::hosts::separation_changes;
 use crate::controller::membership::joining::{Joining, judge_join};
 use crate::controller::membership::leaving::{
-    DrainStep, blocked_drains, next_drain_step, selected_nodes, standing_once_forgotten, wait_of_drain,
+    DrainStep, blocked_drains, check_forget, next_drain_step, selected_nodes, wait_of_drain,
 };
 use crate::controller::observed::observed;
-use crate::controller::requests::{Outcome, Pending, wait_for};
-use crate::limits::MAX_LOSSES_BYTES;
-use crate::model::view::{Blocks, Loss, Member, Profile, Resumption, Separation, Standing, State, Waiver};
-use crate::wire::bounds::{Checked, encoded_bytes};
+use crate::controller::requests::Pending;
+use crate::model::view::{Profile, Separation, Standing, State};
+use crate::wire::bounds::Checked;
 use crate::wire::report::NodeReport;
 use crate::wire::request::{Request, RequestError};
-use crate::wire::status::{LossStatus, Resumed};
-use crate::wire::survey::Answer;
 use crate::{JoinRefusal, Link, Message, Time};
 
 impl Controller {
@@ -76,12 +68,14 @@ impl Controller {
             if has_moved && self.view().spread.of(node) != Separation::Waived {
                 self.set_separation(node, Separation::Required);
             }
+            // The loss of its disk has been accepted, and it has had no block since.
+            let is_news = self.view().roster.get(node).is_none() || !self.view().is_passed_over(node);
             let members = &mut edit!(self, roster).0;
             match members.get_mut(node.0 as usize) {
                 Some(place) => *place = member,
                 None => members.push(member),
             }
-            if self.view().roster[node].doubt.is_some() {
+            if self.view().roster[node].doubt.is_some() && is_news {
                 self.note_restart(node, is_emptied);
             }
             self.unseat(node);
@@ -113,9 +107,6 @@ impl Controller {
     }
 
     pub(in crate::controller) fn heartbeat(&mut self, node: NodeId, as_of: Option<Time>, report: NodeReport) {
-        if self.view().roster[node].standing == Standing::Expelled {
-            return;
-        }
         self.switcher.measure_node(observed!(self), node, &report);
         self.membership.hear(self.now, node, as_of, report);
         let roster = &self.view().roster;
@@ -187,6 +178,9 @@ impl Controller {
         member.was_drained = is_drained && !member.awaits_room();
         member.doubt = if is_drained { member.doubt } else { doubt };
         member.state = State::Down;
+        if self.view().ends.passed_over.contains(&node) {
+            edit!(self, ends).passed_over.remove(&node);
+        }
     }
 
     fn clear_doubts(&mut self) {
@@ -198,7 +192,8 @@ impl Controller {
             self.membership.note_rescue(self.log.next());
             edit!(self, roster);
         }
-        for node in settled_doubts(self.observed()) {
+        let has_all = !self.view().ends.passed_over.is_empty() && self.losses.has_all(self.observed());
+        for node in settled_doubts(self.observed(), has_all) {
             edit!(self, roster)[node].doubt = None;
         }
     }
@@ -208,29 +203,18 @@ impl Controller {
         node: NodeId,
         accept_loss: bool,
     ) -> Result<(), RequestError> {
-        let standing = standing_once_forgotten(self.observed(), node, accept_loss)?;
-        edit!(self, roster)[node].standing = standing;
+        check_forget(self.observed(), node, accept_loss)?;
+        edit!(self, roster)[node].standing = Standing::Forgotten;
+        if accept_loss && self.view().is_waited_for(node) {
+            self.pass_over(&[node]);
+        }
         Ok(())
     }
 
-    /// A source is about to write without having heard from the nodes that are written off.
-    pub(super) fn expel_written_off(&mut self) {
-        let is_passed_over = |it: &&mut Member| it.is_awaited() && it.standing == Standing::WrittenOff;
-        for member in edit!(self, roster).0.iter_mut().filter(is_passed_over) {
-            tracing::warn!(node = member.profile.name, "expelled for the rest of the run");
-            member.standing = Standing::Expelled;
-        }
-        edit!(self, marks).last_expulsion = self.log.next();
-        self.doubt_ends(Waiver::Given);
-    }
-
-    /// Doubts and write-offs concern the blocks of one run, and end with it.
+    /// Doubts concern the blocks of one run, and end with it.
     pub(in crate::controller) fn reset_roster(&mut self) {
-        let roster = &self.view().roster;
-        if roster.in_doubt().next().is_some() || roster.has_write_offs() {
-            for member in &mut edit!(self, roster).0 {
-                (member.doubt, member.standing) = (None, member.standing.min(Standing::Forgotten));
-            }
+        if self.view().roster.in_doubt().next().is_some() {
+            edit!(self, roster).0.iter_mut().for_each(|member| member.doubt = None);
         }
     }
 
@@ -358,153 +342,6 @@ impl Controller {
             edit!(self, plans).without.retain(|node| !nodes.contains(node));
         }
         Ok(next == State::Drained)
-    }
-
-    /// A node in doubt has restarted. This must be in the commit that lets it answer scans.
-    fn note_restart(&mut self, node: NodeId, is_emptied: bool) {
-        if is_emptied {
-            edit!(self, ends).emptied.insert(node);
-        }
-        waiver_after_restart(self.observed(), node).into_iter().for_each(|waiver| self.doubt_ends(waiver));
-    }
-
-    fn doubt_ends(&mut self, waiver: Waiver) {
-        let unproven = with_all_writers(self.observed(), waiver);
-        if unproven != self.view().ends.unproven {
-            edit!(self, ends).unproven = unproven;
-        }
-    }
-
-    pub(super) fn resume(&mut self, resumption: Resumption) {
-        if resumption.follows_a_loss {
-            let text = Resumed::of(&self.log.draft, &resumption).to_string();
-            tracing::warn!("{text}");
-            self.decide(None, text);
-        }
-        edit!(self, marks).last_expulsion = resumption.version;
-        let ends = edit!(self, ends);
-        ends.unproven.remove(&resumption.source);
-        ends.resumptions.push(resumption);
-    }
-
-    /// Drops the entries of the record that have served their purpose.
-    fn settle_ends(&mut self) {
-        for (source, acknowledged) in self.losses.sent.proven(observed!(self)) {
-            edit!(self, sources)[source].acknowledged = acknowledged;
-            edit!(self, ends).unproven.remove(&source);
-        }
-        let (view, mut ends) = (self.view(), (*self.view().ends).clone());
-        ends.emptied.retain(|&node| view.roster[node].doubt.is_some());
-        ends.unproven.retain(|&source, _| view.sources[source].may_have_untold_tokens());
-        // Those after a loss are kept for `status`, while they take little room.
-        let is_roomy = encoded_bytes(&ends.resumptions) < MAX_LOSSES_BYTES / 8;
-        ends.resumptions.retain(|it| view.marks.floor <= it.limit || (it.follows_a_loss && is_roomy));
-        if ends != *view.ends {
-            *edit!(self, ends) = ends;
-        }
-    }
-
-    pub(in crate::controller) fn notice_losses(&mut self) {
-        if self.log.draft.run.is_none() {
-            return;
-        }
-        self.settle_ends();
-        let suspects = self.losses.suspects(observed!(self));
-        if suspects != self.view().losses.suspects {
-            edit!(self, losses).suspects = suspects;
-        }
-        self.ask_for_survey();
-        if self.losses.is_time_up(self.observed()) {
-            self.give_up_lost_input("its time was up");
-        }
-        if let Some(until) = self.losses.exposed_until(self.observed()) {
-            edit!(self, losses)
-                .given_up
-                .iter_mut()
-                .for_each(|loss| _ = loss.exposed_until.get_or_insert(until));
-        }
-    }
-
-    fn ask_for_survey(&mut self) {
-        let Some((question, links)) = self.losses.survey(observed!(self)) else { return };
-        for link in links {
-            self.callers.send_under(
-                observed!(self),
-                link,
-                question.version,
-                Message::Survey(question.clone()),
-            );
-        }
-    }
-
-    pub(in crate::controller) fn hear_survey(&mut self, link: Link, answer: Answer) {
-        let node = self.callers.node_of(link);
-        if let Some(node) = node.filter(|&node| self.membership.detector().link(node) == Some(link)) {
-            self.losses.hear(node, answer);
-        }
-    }
-
-    /// Answers [`Request::GiveUp`](crate::wire::request::Request::GiveUp).
-    pub(super) fn give_up_on_request(&mut self, pending: &mut Pending) -> Outcome {
-        self.observed().current(None)?;
-        let nothing =
-            "no input that an output needs is missing, and no source can be waiting for a lost node";
-        if self.view().losses.suspects.is_empty() {
-            return Err(nothing.into());
-        }
-        if !self.losses.is_informed_since(self.observed(), *pending.since.get_or_insert(self.now)) {
-            return wait_for(Cause::Nodes);
-        }
-        match self.give_up_lost_input("the operator said so") {
-            true => DONE,
-            false if self.losses.loss(self.observed()).is_none() => Err(nothing.into()),
-            false => Err("the record of lost input is full; try again once more output has been read".into()),
-        }
-    }
-
-    /// Returns whether that changed anything. If the view has no room for all the blocks, the earliest go first.
-    fn give_up_lost_input(&mut self, why: &str) -> bool {
-        let loss = self.losses.loss(self.observed()).and_then(|loss| self.fitted(loss));
-        let is_any_waited_for = self.view().roster.0.iter().any(is_waited_for);
-        if is_any_waited_for {
-            let members = edit!(self, roster).0.iter_mut().filter(|member| is_waited_for(member));
-            members.for_each(|member| member.standing = Standing::WrittenOff);
-            self.decide(None, format!("sources wait no longer for the nodes that are down, because {why}"));
-        }
-        let waived = Vec::from_iter(self.view().ends.awaiting_waiver());
-        for source in &waived {
-            edit!(self, ends).unproven.entry(*source).and_modify(|end| end.waiver = Waiver::Given);
-        }
-        if !waived.is_empty() {
-            self.decide(None, format!("sources may go on from ends that are unproven, because {why}"));
-        }
-        let Some(loss) = loss else { return is_any_waited_for || !waived.is_empty() };
-        let text = format!("{}, because {why}", LossStatus::of(&self.log.draft, &loss));
-        tracing::warn!("{text}");
-        self.decide(None, text);
-        // From this version on, nobody uses a value that was computed or asked for under an earlier one.
-        let marks = edit!(self, marks);
-        marks.last_expulsion = loss.version;
-        if loss.restart.is_some() {
-            (marks.snapshot, marks.saving) = (Vec::new(), None);
-        }
-        edit!(self, losses).given_up.push(loss);
-        self.losses.note_readers(observed!(self));
-        true
-    }
-
-    fn fitted(&mut self, mut loss: Loss) -> Option<Loss> {
-        if room_for_losses(self.view()) < encoded_bytes(&loss).max(MAX_LOSSES_BYTES / 2) {
-            let (mut losses, marks) = ((*self.view().losses).clone(), &self.view().marks);
-            losses.summarize(marks.floor, marks.first_frame);
-            if losses.given_up != self.view().losses.given_up {
-                *edit!(self, losses) = losses;
-            }
-        }
-        let rest = encoded_bytes(&Loss { blocks: Blocks::default(), ..loss.clone() }) + Blocks::ENTRY_BYTES;
-        let stretches = room_for_losses(self.view()).checked_sub(rest)? / Blocks::ENTRY_BYTES;
-        loss.blocks.keep_earliest(stretches);
-        (stretches > 0).then_some(loss)
     }
 }
 

@@ -6,6 +6,7 @@
 mod amending;
 mod callers;
 mod ingest;
+mod losses;
 mod membership;
 mod plans;
 mod progress;

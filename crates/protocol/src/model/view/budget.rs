@@ -111,7 +111,14 @@ impl View {
         placements.check_budget()?;
         at_most(
             "the size of the sources",
-            encoded_bytes(&(&**sources, &**turns, &losses.given_up, &ends.unproven, &ends.resumptions)),
+            encoded_bytes(&(
+                &**sources,
+                &**turns,
+                &losses.given_up,
+                &ends.unproven,
+                &ends.overruling,
+                &ends.resumptions,
+            )),
             MAX_SOURCES_BYTES,
         )?;
         at_most("the size of the sources' hosts", encoded_bytes(&**source_hosts), MAX_SOURCE_HOSTS_BYTES)?;
@@ -134,7 +141,7 @@ impl View {
                 marks,
                 is_stopping,
                 &losses.suspects,
-                &ends.emptied,
+                (&ends.emptied, &ends.passed_over),
                 history_subscriptions,
             )),
             MAX_OTHER_BYTES,

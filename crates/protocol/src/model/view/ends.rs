@@ -6,13 +6,19 @@ use retune_compiler::NodeId;
 use retune_graph::Position;
 use serde::{Deserialize, Serialize};
 
-use crate::ViewVersion;
+use super::View;
 use crate::model::block::SourceId;
+use crate::{Incarnation, ViewVersion};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Ends {
     /// The nodes in doubt that have come back with an empty disk.
     pub emptied: BTreeSet<NodeId>,
+    /// The nodes that are down and in doubt, and for which sources wait no longer. They may still return.
+    pub passed_over: BTreeSet<NodeId>,
+    /// For each source, the last incarnation whose scan may have missed blocks that were on two nodes. It overrules
+    /// those like any others, should they come back.
+    pub overruling: BTreeMap<SourceId, Incarnation>,
     pub unproven: BTreeMap<SourceId, UnprovenEnd>,
     /// Oldest first.
     pub resumptions: Vec<Resumption>,
@@ -50,5 +56,16 @@ pub struct Resumption {
 impl Ends {
     pub(crate) fn awaiting_waiver(&self) -> impl Iterator<Item = SourceId> {
         self.unproven.iter().filter(|(_, end)| end.waiver == Waiver::Awaited).map(|(&source, _)| source)
+    }
+}
+
+impl View {
+    pub(crate) fn is_passed_over(&self, node: NodeId) -> bool {
+        self.roster[node].is_awaited() && self.ends.passed_over.contains(&node)
+    }
+
+    /// Whether a source that restarts has to wait for this node, unless it can be spared.
+    pub(crate) fn is_waited_for(&self, node: NodeId) -> bool {
+        self.roster[node].is_awaited() && !self.ends.passed_over.contains(&node)
     }
 }

@@ -11,14 +11,14 @@ use serde::{Deserialize, Serialize};
 
 use super::View;
 use crate::ViewVersion;
-use crate::model::block::{Key, SourceId};
+use crate::model::block::{Holder, Key, SourceId};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Losses {
     /// How long lost input is waited for. `None` if only the operator gives it up.
     pub give_up_after: Option<Duration>,
-    /// The nodes that may have taken both copies of something with them. They stay listed after they have been
-    /// replaced, until the nodes have shown that nothing is missing.
+    /// The nodes that may have taken both copies of something with them. They are only named in messages, and stay
+    /// listed after they have been replaced, until the nodes have shown that nothing is missing.
     pub suspects: Vec<String>,
     /// Oldest first.
     pub given_up: Vec<Loss>,
@@ -36,7 +36,7 @@ pub struct Loss {
     pub restart: Option<Position>,
     /// No task had been given input from here on when the nodes learned of the loss. `None` until all have said so.
     pub exposed_until: Option<Position>,
-    /// Whether it stands for several that the floor has passed. It then also has the frames between theirs.
+    /// Whether stretches of it that have been freed are joined. It may then stand for several losses.
     pub is_summary: bool,
 }
 
@@ -68,6 +68,17 @@ impl Blocks {
     /// From the first frame of any source to the last. It is empty if there is none.
     pub(crate) fn span(&self) -> Range<u64> {
         self.stretches().map(|(_, frames)| frames).reduce(cover).unwrap_or_default()
+    }
+
+    /// Makes one stretch of each source's that end by `frame`. Returns whether that joined any.
+    fn join_before(&mut self, frame: u64) -> bool {
+        let count = self.0.len();
+        self.0.dedup_by(|next, last| {
+            let joins = next.0 == last.0 && next.1.end <= frame;
+            last.1.end = if joins { last.1.end.max(next.1.end) } else { last.1.end };
+            joins
+        });
+        self.0.len() < count
     }
 
     /// Keeps at most so many stretches, those that begin first.
@@ -107,26 +118,34 @@ impl Losses {
         self.given_up.iter().rfind(has_changed).map_or(ViewVersion(0), |loss| loss.version)
     }
 
-    /// Makes one record of the oldest, as far as their input has been freed and their withheld outputs confirmed.
-    pub(crate) fn summarize(&mut self, floor: Position, first_frame: u64) {
-        let is_passed = |loss: &&Loss| {
-            loss.blocks.span().end <= first_frame && loss.exposed_until.is_some_and(|end| end <= floor)
-        };
+    /// Shortens the record of the frames before `first_frame`, which have been freed. The oldest losses become one.
+    pub(crate) fn summarize(&mut self, first_frame: u64) {
+        let is_passed = |loss: &&Loss| loss.blocks.span().end <= first_frame && loss.exposed_until.is_some();
         let passed = self.given_up.iter().take_while(is_passed).count();
         let old = Vec::from_iter(self.given_up.drain(..passed));
-        let Some(last) = old.last() else { return };
-        let mut stretches = Vec::from_iter(old.iter().flat_map(|loss| loss.blocks.stretches()));
-        stretches.sort_by_key(|(source, _)| *source);
-        let spans = stretches
-            .chunk_by(|a, b| a.0 == b.0)
-            .filter_map(|all| Some((all[0].0, all.iter().map(|(_, frames)| frames.clone()).reduce(cover)?)));
-        let restart = old.iter().find_map(|loss| loss.restart);
-        let summary = Loss { blocks: Blocks(spans.collect()), restart, is_summary: true, ..last.clone() };
-        self.given_up.insert(0, summary);
+        if let Some(last) = old.last() {
+            let mut stretches = Vec::from_iter(old.iter().flat_map(|loss| loss.blocks.stretches()));
+            stretches.sort_by_key(|(source, frames)| (*source, frames.start));
+            let restart = old.iter().find_map(|loss| loss.restart);
+            let exposed_until = old.iter().filter_map(|loss| loss.exposed_until).max();
+            let blocks = Blocks(stretches);
+            self.given_up
+                .insert(0, Loss { blocks, restart, exposed_until, is_summary: true, ..last.clone() });
+        }
+        for loss in &mut self.given_up {
+            loss.is_summary |= loss.blocks.join_before(first_frame);
+        }
     }
 }
 
 impl View {
+    /// Whether a node has gone down or restarted since the view was `old`, or has found that it cannot read a copy.
+    pub(crate) fn may_have_lost_copies_since(&self, old: &View) -> bool {
+        let has_gone = |node| !self.roster.vouches_for(Holder { node, since: old.roster[node].since });
+        self.losses.changed != old.losses.changed
+            || (self.roster.changed != old.roster.changed && old.roster.alive().any(has_gone))
+    }
+
     /// Whether zeros take the place of this block, whatever a disk may have under its key.
     pub(crate) fn is_zeros(&self, key: Key) -> bool {
         match key {
@@ -190,8 +209,19 @@ mod tests {
         let mut losses = Losses { given_up, ..Losses::default() };
         let versions = |losses: &Losses| [120, 130].map(|at| losses.version_at(Position(at)).0);
         assert_eq!(versions(&losses), [7, 9]);
-        losses.summarize(Position(120), 12);
+        losses.summarize(12);
         assert!(losses.given_up[0].blocks.stretches().eq([(0, 2..9), (1, 9..10)]));
         assert_eq!((losses.given_up.len(), versions(&losses)), (2, [7, 9]));
+    }
+
+    #[test]
+    fn freed_stretches_are_joined_although_their_loss_reaches_further() {
+        let far = Loss { exposed_until: Some(Position(900)), ..loss(5, 0, &[(0, 1)]) };
+        let given_up =
+            vec![far, loss(6, 0, &[(0, 3)]), loss(7, 0, &[(0, 5), (0, 7), (0, 9), (0, 11), (1, 9)])];
+        let mut losses = Losses { given_up, ..Losses::default() };
+        losses.summarize(9);
+        assert_eq!(losses.given_up[0].exposed_until, Some(Position(900)));
+        assert!(losses.given_up[1].blocks.stretches().eq([(0, 5..8), (0, 9..10), (0, 11..12), (1, 9..10)]));
     }
 }

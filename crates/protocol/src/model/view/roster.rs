@@ -78,17 +78,15 @@ pub struct Member {
     pub changed: ViewVersion,
 }
 
-/// How far a node that is down has been given up. Each step includes those before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// Whether a node that is down is expected back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standing {
     Member,
     /// The operator does not expect it back, so `status` leaves it out. No guarantee relies on that.
     Forgotten,
-    /// The operator accepts the loss of whatever only it holds, so a recovery scan may go on without it.
-    /// Until one has, the node may still return with its blocks.
+    /// Only earlier releases stored these two. A controller turns them into members that are
+    /// [passed over](super::Ends::passed_over).
     WrittenOff,
-    /// A source has gone on without it, and may have written other bytes for positions that it holds.
-    /// Nothing that it has or has computed can be trusted, so it stays down until the run ends.
     Expelled,
 }
 
@@ -142,7 +140,7 @@ impl Member {
 
     /// Whether it is down, and may yet come back with blocks that nobody else has.
     pub fn is_awaited(&self) -> bool {
-        self.state == State::Down && self.doubt.is_some() && self.standing < Standing::Expelled
+        self.state == State::Down && self.doubt.is_some()
     }
 }
 
@@ -206,8 +204,7 @@ impl Roster {
 
     /// Whether it may be asked for a block. One that is down for its disk still runs, and may have the last copy.
     pub fn is_readable(&self, node: NodeId) -> bool {
-        let is_last_resort = |member: &Member| member.is_awaited() && member.standing < Standing::WrittenOff;
-        self.is_alive(node) || self.get(node).is_some_and(is_last_resort)
+        self.is_alive(node) || self.get(node).is_some_and(Member::is_awaited)
     }
 
     /// The nodes that may be asked for a block: the live ones, and then the last resorts.
@@ -217,11 +214,6 @@ impl Roster {
 
     pub fn in_doubt(&self) -> impl Iterator<Item = NodeId> + Clone {
         self.iter().filter(|(_, member)| member.doubt.is_some()).map(|(node, _)| node)
-    }
-
-    /// Whether a recovery scan may have passed over some node's blocks.
-    pub fn has_write_offs(&self) -> bool {
-        self.0.iter().any(|member| member.standing >= Standing::WrittenOff)
     }
 
     /// Whether this holder's word still stands.

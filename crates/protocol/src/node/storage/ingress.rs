@@ -7,7 +7,7 @@ use super::Storage;
 use super::block_index::{BlockIndex, keys};
 use crate::model::block::{Holder, Item, Key, Label, Refusal, SourceId};
 use crate::model::frames::{frame_tokens, source_token_bytes};
-use crate::model::view::{RunId, SourceEntry, TableEntry};
+use crate::model::view::{RunId, SourceEntry, TableEntry, Waiver};
 use crate::node::{Context, WriteError};
 use crate::settings::MAX_UNSEEN_FRAMES;
 use crate::wire::inventory::{Condition, Page};
@@ -136,14 +136,16 @@ impl Storage {
         }
         // An old incarnation's block must not gain a second copy behind the back of the new one's scan.
         let fence = entry.incarnation.max(self.fences.get(&source).copied().unwrap_or(Incarnation(0)));
-        // A recovery scan finds every replicated block, unless it passes over nodes that are written off. Even then no
-        // source may begin before `ingested`.
+        // A recovery scan finds every replicated block, unless their holders are lost. Even then no source may begin
+        // before `ingested`.
         let is_ingested = || {
             tokens.end <= run.graph.input_before(entry.input, cx.agent.view().marks.ingested)
                 && !entry.is_taken_over(label.incarnation, frame)
         };
+        let may_be_missed =
+            || cx.agent.view().ends.unproven.get(&source).is_some_and(|end| end.waiver > Waiver::Needless);
         let is_found =
-            || replicated == label.len && (!cx.agent.view().roster.has_write_offs() || is_ingested());
+            || cx.agent.resolved.replicated_bytes(item) == label.len && (!may_be_missed() || is_ingested());
         // Nor can a recovery scan overrule what is known to be acknowledged, or what it has found itself.
         let is_final = || cx.agent.resolved.acknowledged_bytes(item) == label.len;
         let is_adopted = || entry.is_decided() && cx.agent.resolved.standing_bytes(item) > 0;
@@ -242,6 +244,10 @@ impl Storage {
             Err(error) => self.disk.write_failed(error.to_string(), label.len),
         }
         cx.load.written(cx.agent.now, label.len, cx.frame_bytes());
+        // The new block inherits this.
+        if let Some(old) = self.block_index.held.get_mut(&label.key) {
+            old.item.replicated = cx.agent.resolved.replicated_bytes(old.item);
+        }
         let owed = self.block_index.written(label, is_synced, cx.agent.view().roster.changed);
         let held = self.block_index.held.get(&label.key).copied().filter(|held| held.item.label == label);
         // It gets its receipt even if a later block has overtaken it, so that it is not kept.
@@ -358,6 +364,18 @@ impl Storage {
             if cx.agent.resolved.standing_bytes(item) == 0 {
                 self.block_index.free(item.label);
             }
+        }
+    }
+
+    /// Frees the blocks that have been given up, such as damaged copies and those of a node that has returned.
+    pub(super) fn free_given_up(&mut self, cx: &Context) {
+        let view = cx.agent.view();
+        let spans = view.losses.given_up.iter().map(|loss| keys(loss.blocks.span()));
+        let held = spans.flat_map(|span| self.block_index.held.range(span)).map(|(_, held)| held.item);
+        let labels = held.chain(self.block_index.quarantine().items()).map(|item| item.label);
+        for label in Vec::from_iter(labels.filter(|label| view.is_zeros(label.key))) {
+            self.block_index.free(label);
+            self.repair.forget(label.key);
         }
     }
 

@@ -92,7 +92,8 @@ impl Storage {
         );
     }
 
-    /// The leader asks again if it gets no answer. A block in quarantine counts only once it has been read.
+    /// The leader asks again if it gets no answer. Only what can be read now is shown. A read that hangs never fails,
+    /// so such a disk's blocks stay in the index.
     pub(super) fn answer_survey(&self, cx: &mut Context, question: survey::Question) {
         let (view, Some(run)) = (cx.agent.view(), &cx.agent.resolved.run) else { return };
         if !cx.is_current(question.run) || view.version() < question.version || question.frames.is_empty() {
@@ -100,6 +101,8 @@ impl Storage {
         }
         let mut answer = question.empty_answer();
         let synced = self.block_index.held.range(keys(question.frames.clone())).map(|(_, held)| held.item);
+        let is_readable = self.disk.condition().is_readable();
+        let synced = synced.filter(|item| is_readable || self.block_index.is_cached(item.label.key));
         for item in synced.chain(self.block_index.writing()) {
             let Key::Input { frame, source } = item.label.key else { continue };
             let Some((entry, &known)) = view.sources.get(source).zip(question.known.get(source)) else {

@@ -387,6 +387,9 @@ impl Storage {
             self.largest_block_bytes = run.map_or(0, |run| largest_block_bytes(&run.graph, &view.sources));
             self.free_overruled(cx, if is_new_run { &[] } else { &old.sources });
         }
+        if is_new_run || view.losses.changed != old.losses.changed {
+            self.free_given_up(cx);
+        }
         self.resume_scans(cx);
         self.resume_offers(cx, room);
         if is_new_run
