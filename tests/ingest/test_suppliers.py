@@ -73,6 +73,8 @@ def test_a_blocked_supplier_is_relieved_although_none_is_idle(bed):
     blocked = []
     digitisers.faults[digitisers.sender] = lambda part: blocked.append(part) or bed.closing.wait()
     comes_within(lambda: blocked, 20)
+    # The stream must not end yet, since that would leave the others idle.
+    bed.assert_gets(reader, int((time.monotonic() - digitisers.began + 1) * FRAMES_A_SECOND) * FRAME, 60)
     digitisers.end_soon()
     bed.assert_gets(reader, digitisers.end, 90)
     assert not any(call.error for call in calls)
