@@ -2,7 +2,7 @@
 
 ## Who found it
 
-The test of a second host that becomes too small, which avoided it with disks a quarter larger. It was taken for a stall.
+The test of a second host that becomes too small, which avoided it with disks a quarter larger. It was taken for a stall, and was listed as C428.
 
 ## How it shows
 

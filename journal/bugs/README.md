@@ -10,6 +10,13 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
+| [A407](A407-a-wrong-dm-or-a-false-burst.md) | The search gives wrong numbers beside a gliding gain, or beyond its longest sweep |  | [test_bursts_at_the_edges.py](../../checks/finds/bursts/test_bursts_at_the_edges.py) | No fix was tried |
+| [B420](B420-one-frame-costs-a-backlog.md) | Behind a backlog, one lost frame costs the output of state for all of it |  | [test_storage_withheld_backlog.py](../../checks/finds/storage/test_storage_withheld_backlog.py) | No fix was tried |
+| [B426](B426-bursts-that-are-not-searched.md) | The search misses bursts at the end of a stream, and beside a gain that surges |  | [test_bursts_at_the_edges.py](../../checks/finds/bursts/test_bursts_at_the_edges.py) | No fix was tried |
+| [C522](C522-slices-of-the-second-axis.md) | Sources that cut the second axis take a node to twice its `--memory` |  | [test_storage_index_memory.py](../../checks/finds/storage/test_storage_index_memory.py) | No fix was tried |
+| [C523](C523-a-source-writes-its-backlog-again.md) | After a power cut with one node missing, a source writes its whole backlog again |  | [test_storage_restart_behind_a_backlog.py](../../checks/finds/storage/test_storage_restart_behind_a_backlog.py) | No fix was tried |
+| [E437](E437-a-slow-mirror.md) | A slow `--mirror` stalls a replacement |  | [test_switches_slow_mirror.py](../../checks/finds/switches/test_switches_slow_mirror.py) | No fix was tried |
+| [F509](F509-an-overlooked-old-client.md) | An old client that was overlooked in an upgrade hangs, and `status` does not name it |  | [test_operating_overlooked_client.py](../../checks/finds/operating/test_operating_overlooked_client.py) | No fix was tried |
 | [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside one with a damaged database |  | [test_etcd_members.py](../../tests/control/test_etcd_members.py) | A damaged log is mended. To start without a member whose etcd had failed lost a commit |
 | [C115](C115-up-with-an-old-disk-after-a-rejoin.md) | `retune up --etcd` does not come up with an old disk just after another member has rejoined |  | [test_operating_old_etcd.py](../../checks/finds/operating/test_operating_old_etcd.py) | No fix was tried |
 | [C101](C101-a-client-that-missed-many-leaders.md) | A viewer or a Python `Cluster` that has missed about 300 leaders is refused |  | [test_absent_client.py](../../tests/control/test_absent_client.py) | No safe fix is known |
@@ -636,4 +643,24 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [F647](F647-two-folders-on-one-file-system.md) | Two folders on one file system each counted its whole size | with its test | [test_room_on_drives.py](../../tests/storage/test_room_on_drives.py) | None |
 | [C660](C660-a-rewrite-on-a-full-drive.md) | A good copy could not replace an unreadable one on a full drive | with its test | [drives.rs](../../crates/store/src/tests/drives.rs) | None |
 | [C360](C360-killed-while-a-journal-begins.md) | A node that was killed while it began a new journal could not prove its disk | 8c08ef1c | [witness.rs](../../crates/store/src/tests/witness.rs) | None |
+| [F445](F445-stale-figures-in-the-manual.md) | The manual had a stale figure, and contradicted itself on the upgrade | with its page | None | None |
 | [C151](C151-long-firings-on-full-disks.md) | A simulated reader kept rare outputs unconfirmed for ever, which looked like a stop on full disks | with its test | [long.rs](../../crates/sim/tests/main/long.rs) | None |
+
+## Seen but not staged
+
+These are open too, and no test shows them. Each page says why.
+
+| bug | what happens |
+|---|---|
+| [A415](A415-a-burst-printed-twice.md) | A trigger that restarts on full disks can print a burst again with other numbers |
+| [C429](C429-a-storm-of-fences.md) | A live supplier that is silent for a second is fenced, which can become a storm |
+| [C430](C430-a-second-give-up.md) | After three lost disks, a run waited for a second `give-up` |
+| [C431](C431-up-with-two-lost-disks-of-etcd.md) | `retune up --etcd` refuses a cluster of which two members of etcd have lost their disks |
+| [D433](D433-a-liar-delays-every-switch.md) | A lying reader can delay every switch and drain |
+| [E434](E434-stalls-on-200-calm-machines.md) | On 200 calm machines, three switches of five stalled for up to 1 s |
+| [E435](E435-stalls-among-1000-nodes.md) | Among 1,000 nodes, three changes of layout of ten stalled for up to 0.6 s |
+| [E436](E436-gaps-behind-a-backlog.md) | Behind a backlog, a switch leaves gaps of a second or more, even on one machine |
+| [F438](F438-a-bad-plan-adds-delay.md) | A bad plan adds up to 5 s of delay |
+| [F439](F439-a-sound-guest-is-evicted.md) | A sound best-effort guest is evicted with the slow ones |
+| [F440](F440-weak-machines-in-the-lab.md) | With weak machines in the lab, delay rose and the rate under overload fell |
+| [F441](F441-the-tuner-misses-the-best-plan.md) | The tuner reaches only four fifths of the best plan on some programs |
