@@ -15,4 +15,4 @@ It has not been traced further, and no fix was tried. The old plan now stays bes
 
 ## Tests
 
-`switches_do_not_stall_where_guests_have_filled_the_memory` in [state.rs](../../crates/sim/tests/main/state.rs)
+`switches_do_not_stall_where_guests_have_filled_the_memory` in [state.rs](../../crates/sim/tests/main/state.rs). Its mark excuses at most 16 seeds of 100, and no stall of 3.5 s or more.

@@ -16,4 +16,4 @@ A reader let the plan pass after 6 s without help, which here is two frames. Tho
 
 ## Tests
 
-`test_a_switch_between_rare_frames_does_not_stall` in [test_slow_links.py](../../tests/switches/test_slow_links.py)
+`test_a_switch_between_rare_frames_does_not_stall` in [test_slow_links.py](../../tests/switches/test_slow_links.py). Its mark excuses only a stall of under 3 s.

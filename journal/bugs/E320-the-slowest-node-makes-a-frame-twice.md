@@ -18,4 +18,4 @@ Trusting new tiles until they overrun. Tiles that were ten times as slow then le
 
 ## Tests
 
-`a_guard_does_not_have_the_slowest_node_make_its_frames_twice` in [backlogs.rs](../../crates/sim/tests/main/backlogs.rs)
+`a_guard_does_not_have_the_slowest_node_make_its_frames_twice` in [backlogs.rs](../../crates/sim/tests/main/backlogs.rs). Its mark excuses only one gap, of under 0.8 s.

@@ -17,4 +17,4 @@ The test needs six quiet cores, and has not been run on such since.
 
 ## Tests
 
-`test_a_drain_does_not_stall` in [test_drain_stalls.py](../../tests/switches/test_drain_stalls.py)
+`test_a_drain_does_not_stall` in [test_drain_stalls.py](../../tests/switches/test_drain_stalls.py). Its mark excuses only a stall of under 3 s.

@@ -17,7 +17,7 @@ def three_nodes(bed, seconds, period):
     return Stream(bed, grinding(bed, seconds, lanes=96), period, lanes=96, layout="corner-turn")
 
 
-@pytest.mark.open_bug("E33", shows=r"stall \d", timing=True)
+@pytest.mark.open_bug("E33", shows=r"stall [0-2]\.\d\d s", timing=True)
 @pytest.mark.timed(cores=6)
 def test_a_drain_does_not_stall(bed):
     """Three nodes share a frame that takes one core 7.5 s, at half load. Then two are left."""

@@ -36,7 +36,7 @@ def test_control_unused_links_have_no_stall(bed):
     dealt(bed, 0.5, for_clients=False).through(None, watch=16)
 
 
-@pytest.mark.open_bug("E32", shows="stall", timing=True)
+@pytest.mark.open_bug("E32", shows=r"stall [0-2]\.\d\d s", timing=True)
 @pytest.mark.timed
 @pytest.mark.parametrize("for_clients", [True, False])
 def test_a_switch_between_rare_frames_does_not_stall(bed, for_clients):

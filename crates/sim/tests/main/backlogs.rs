@@ -61,6 +61,12 @@ fn a_guard_does_not_have_the_slowest_node_make_its_frames_twice() {
     assert!(cluster.run(SECOND).oldest_epoch.0 > 2, "the plans were not kept");
     // The last plan's tiles have been timed.
     assert!(gaps[2] < PROMISE, "{gaps:?}");
+    // E320 is one frame that is made twice, in one of the switches to new tiles.
+    let is_stall = |gap: &&Duration| **gap >= SPACING + PROMISE;
+    assert!(
+        gaps.iter().filter(is_stall).count() <= 1 && gaps.iter().all(|&gap| gap < SECOND * 4 / 5),
+        "{gaps:?}"
+    );
     retune_sim::open_bug("E320", || assert!(gaps.iter().all(|&gap| gap < SPACING + PROMISE), "{gaps:?}"));
 }
 
