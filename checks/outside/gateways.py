@@ -284,9 +284,7 @@ class ArrayJudge(Judge):
         )
 
     def may_be_salvaged(self):
-        """The heaps that need not be in the stream, with their antennas. Timely heaps are promised only under a true rate."""
-        if self.settings.scene == "fast_array":
-            return {(e.heap, antenna) for e in self.events["heap"] for antenna in range(ANTENNAS)}
+        """The heaps that need not be in the stream, with their antennas."""
         unlinked = {heap for e in self.events["unlinked"] for heap in e.heaps}
         return {(e.heap, e.antenna) for e in self.events["unshared"] if e.heap in unlinked}
 
