@@ -18,4 +18,5 @@ Trusting new tiles until they overrun. Tiles that were ten times as slow then le
 
 ## Tests
 
-`a_guard_does_not_have_the_slowest_node_make_its_frames_twice` in [backlogs.rs](../../crates/sim/tests/main/backlogs.rs). Its mark excuses only one gap, of under 0.8 s.
+`a_guard_does_not_have_the_slowest_node_make_its_frames_twice` in [backlogs.rs](../../crates/sim/tests/main/backlogs.rs). Its mark excuses only a gap of under two such frames and 0.2 s.
+Whether one run shows it is luck: with frames of 0.30 to 0.45 s, 6 runs of 12 did, with gaps of up to 906 ms. So the test tries further speeds until one does.

@@ -49,9 +49,9 @@ fn a_slow_node_does_not_lose_the_task_that_its_cores_are_working_on() {
     assert!(figures.longest_gap < SECOND * 3 / 2, "{figures:?}");
 }
 
-#[test]
-fn a_guard_does_not_have_the_slowest_node_make_its_frames_twice() {
-    let mut cluster = behind_a_backlog(64, 0.05, 0.34);
+/// The longest gap after each of three switches, if a frame takes the first node `slowest` seconds.
+fn gaps_of_switches(slowest: f64) -> [Duration; 3] {
+    let mut cluster = behind_a_backlog(64, 0.05, slowest);
     let gaps = [32768, 16384, 32768].map(|tile| {
         cluster.switch_tiles(tile);
         let figures = cluster.run(6 * SECOND);
@@ -59,15 +59,23 @@ fn a_guard_does_not_have_the_slowest_node_make_its_frames_twice() {
         figures.longest_gap
     });
     assert!(cluster.run(SECOND).oldest_epoch.0 > 2, "the plans were not kept");
+    // E320 makes one frame twice, and no more.
+    assert!(
+        gaps.iter().all(|&gap| gap < SPACING + SECOND.mul_f64(2.0 * slowest)),
+        "more than E320: {gaps:?}"
+    );
+    gaps
+}
+
+#[test]
+fn a_guard_does_not_have_the_slowest_node_make_its_frames_twice() {
+    let gaps = gaps_of_switches(0.34);
     // The last plan's tiles have been timed.
     assert!(gaps[2] < PROMISE, "{gaps:?}");
-    // E320 is one frame that is made twice, in one of the switches to new tiles.
-    let is_stall = |gap: &&Duration| **gap >= SPACING + PROMISE;
-    assert!(
-        gaps.iter().filter(is_stall).count() <= 1 && gaps.iter().all(|&gap| gap < SECOND * 4 / 5),
-        "{gaps:?}"
-    );
-    retune_sim::open_bug("E320", || assert!(gaps.iter().all(|&gap| gap < SPACING + PROMISE), "{gaps:?}"));
+    // About every other run shows the bug. Further ones are run only until one does.
+    let further = [0.36, 0.38, 0.35, 0.42, 0.33, 0.45, 0.4, 0.37].into_iter().flat_map(gaps_of_switches);
+    let stall = gaps.into_iter().chain(further).find(|&gap| gap >= SPACING + PROMISE);
+    retune_sim::open_bug("E320", || assert_eq!(stall, None));
 }
 
 #[test]
