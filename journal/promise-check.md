@@ -959,7 +959,7 @@ Its faults were all in `storm`, `blackout`, `hosts`, `rolling` and `doubt` alrea
 
 ### The list
 
-P255 to P272 were written from the manual, for relays, moving slices, lost input, the schedule, the upgrade with one stop and several drives. P1 to P254 were read before that, so they were not derived independently again.
+P255 to P272 were written from the manual, for relays, moving slices, lost input, the schedule, the upgrade with one stop and several drives. P1 to P254 were read before that, so they were not derived independently again. They are now P396 to P413, and the tables below have their old numbers.
 
 ### Attacks on successors after a double loss
 

@@ -319,7 +319,7 @@ class ArrayJudge(Judge):
             unsaved = [antenna for antenna in lost if (e.heap, antenna) not in saved]
             self.rule([100] * bool(salvage), not unsaved, f"heap {e.heap} of antennas {unsaved} is neither stored nor salvaged", e)
             self.rule(
-                [11, 79, 81] + [258] * (self.settings.scene == "turns"),
+                [11, 79, 81] + [399] * (self.settings.scene == "turns"),
                 not lost,
                 f"heap {e.heap} of antennas {lost} was sent to a sound gateway, and is zeros; not salvaged: {unsaved}",
                 e,

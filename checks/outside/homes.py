@@ -99,7 +99,7 @@ def late_home(t: Trial) -> None:
                     held = {node: holds(t, node, frames) for node in t.nodes}
         hosts = sum(np.any([held[node] for node in host_of(t, it)], 0) for it in t.nodes[: t.settings.hosts])
         t.expect(
-            [107, 112, 255],
+            [107, 112, 396],
             (hosts >= 2).all(),
             f"each acknowledged block is on two hosts under {fault}: {hosts}",
         )
@@ -139,7 +139,7 @@ def bad_home(t: Trial) -> None:
 @scene(**HOMES, nodes=[4, 5, 6], lanes=32, rate=10)
 def relay(t: Trial) -> None:
     """The home dies, and the source's link cannot carry two copies. The nodes that pass them on fail in turn."""
-    t.for_good("killed", [begin_at_home(t, 113, 114, 255)])
+    t.for_good("killed", [begin_at_home(t, 113, 114, 396)])
     kilobytes_a_second = t.settings.rate * model.FRAME * t.settings.lanes * 2 // 1000
     with t.fault("slow", ["source0"], t.nodes, kilobytes_a_second * 3 // 2), t.fault("killed", t.readers):
         time.sleep(25)

@@ -17,7 +17,7 @@ from turns import moving_slice
 
 import retune
 
-PROMISES = [2, 26, 261, 262]
+PROMISES = [2, 26, 402, 403]
 SECONDS_TO_RESUME = 5
 
 
@@ -61,14 +61,14 @@ def double_loss(t: ChainTrial) -> None:
         t.log("struck", sent=sent)
         for node in home, worker:
             t.for_good("lost_disk", [node])
-    t.expect([260], eventually(lambda: t.output() > sent, 40), "output passes the loss with no person")
+    t.expect([401], eventually(lambda: t.output() > sent, 40), "output passes the loss with no person")
     files = [
         (t.machine.data / node / "blocks").read_bytes() for node in t.nodes if node not in (home, worker)
     ]
     is_lost = lost_tokens(given_up(t), "antennas", 2 * sent, ANTENNAS)
     for heap, half in np.argwhere(is_lost[::HEAP, ::4]):
         mark = voltages(heap, False)[-4:, 4 * half : 4 * half + 4].tobytes()
-        t.expect([259], not any(mark in it for it in files), f"no node has heap {heap} of half {half}")
+        t.expect([400], not any(mark in it for it in files), f"no node has heap {heap} of half {half}")
     mark = voltages(sent // HEAP, False)[-4:, :4].tobytes()
     assert is_lost[sent].any() or any(mark in it for it in files), (
         "the search cannot find a heap that is stored"
@@ -174,7 +174,7 @@ def given_up_input(t: Trial) -> None:
                 time.sleep(t.dice.uniform(0, 0.5))
             time.sleep(t.dice.uniform(0.3, 1.5))
         t.expect(
-            [37, 260], eventually(lambda at=sent: t.output() > at, 30), "output passes the loss within 30 s"
+            [37, 401], eventually(lambda at=sent: t.output() > at, 30), "output passes the loss within 30 s"
         )
     t.finish([37])
     if t.expect([84], eventually(lambda: t.machine.processes["file"].poll() == 0, 30), "the recording ends"):
@@ -191,7 +191,7 @@ def replay(t: Trial, recording: Path) -> None:
     files = ["--input", f"x={samples}", "--output", f"loop={again}", "--losses", recording]
     answer = t.order("reference", t.folder / "host.toml", *files)
     is_same = answer.ok and np.array_equal(np.load(again), np.load(recording))
-    t.expect([84, 262], is_same, f"the reference gives the recording's bits: {answer.said}")
+    t.expect([84, 403], is_same, f"the reference gives the recording's bits: {answer.said}")
 
 
 class LossJudge(Judge):

@@ -10,7 +10,7 @@ from trial import Trial, background, eventually
 SCANS = {"first": (2, 12, "A"), "second": (12, 20, "B"), "third": (24, 36, "C"), "added": (36, 44, "A")}
 """The seconds at which each begins and ends, and its source. The first calibrates, and the last is added in the night."""
 SECONDS = 46
-PROMISES = [264, 265]
+PROMISES = [405, 406]
 
 
 class NightTrial(Trial):
@@ -61,11 +61,11 @@ def schedule(t: NightTrial) -> None:
     t.log("at stake", promises=PROMISES)
     t.write_scans(*SCANS, record=["nothing.npy"])
     t.expect(
-        [266], eventually(lambda: "nothing" in t.said(), 15), "a wrong schedule is refused with its cause"
+        [407], eventually(lambda: "nothing" in t.said(), 15), "a wrong schedule is refused with its cause"
     )
     t.write_scans(*SCANS)
     t.expect(
-        [266], eventually(lambda: "scan added" in t.order("tables").said, 15), "an added scan gets its tables"
+        [407], eventually(lambda: "scan added" in t.order("tables").said, 15), "an added scan gets its tables"
     )
     t.operate("switches")
     storm = background(squall, t, SECONDS - 10)
@@ -74,7 +74,7 @@ def schedule(t: NightTrial) -> None:
     t.rest_operators()
     t.expect([37], t.has_ended("source0", 60), "the source ends within 60 s")
     is_over = t.has_ended("scheduler", 40) and t.has_ended("saver", 20)
-    if t.expect([265, 267], is_over, f"the night ends with status 0: {t.said()[-300:]}"):
+    if t.expect([406, 408], is_over, f"the night ends with status 0: {t.said()[-300:]}"):
         compare(t)
 
 
@@ -94,12 +94,12 @@ def compare(t: NightTrial) -> None:
             found = np.load(t.folder / "archive" / name / f"{output}.npy")
             right = np.load(t.folder / f"{output}.npy")[begins * kit.RATE // step : ends * kit.RATE // step]
             is_exact = found.tobytes() == right[:, : found.shape[1]].tobytes()
-            t.expect([2, 3, 62, *PROMISES, 267], is_exact, f"the {output} of `{name}` are the reference's")
+            t.expect([2, 3, 62, *PROMISES, 408], is_exact, f"the {output} of `{name}` are the reference's")
         # With a source as strong as the noise, a beam on it has 7 times the noise's power, and one elsewhere about 2.
         beam = np.load(t.folder / "archive" / name / "beams.npy")[:-1, 0]
         least = beam.reshape(len(beam), -1).mean(1).min() / (88**2 * len(kit.PLACES) * 2 * 200 * 16)
         t.expect(
-            [264], least > 5, f"each token of `{name}` has its source in the beam; the least has {least:.1f}"
+            [405], least > 5, f"each token of `{name}` has its source in the beam; the least has {least:.1f}"
         )
     t.count("scans compared", len(SCANS))
     t.count("starts of the scheduler", t.said().count("following"))
@@ -111,4 +111,4 @@ class NightJudge(Judge):
 
     def exits(self) -> None:
         failures = [(e.process, e.code) for e in self.events["exit"] if e.process in ("scheduler", "saver")]
-        self.rule([42, 265], not failures, f"these failed by themselves: {failures}")
+        self.rule([42, 406], not failures, f"these failed by themselves: {failures}")

@@ -187,7 +187,7 @@ def rectangles(t):
 @scene(**STORMY | {"seconds": 20}, drives=3, nodes=4, disk=128, lanes=32, rate=10, etcd=False, power=True, homes=[0, 2], readers="who,plain,loop")
 def drives(t):
     """Nobody reads, while nodes lose, regain and add single drives. After each repair another node is lost, or the power."""
-    t.log("at stake", promises=[11, 18, 272])
+    t.log("at stake", promises=[11, 18, 413])
     t.operate("switches", "updates")
     with t.fault("killed", t.readers):
         for how in t.dice.sample(["empty", "old", "removed", "added"], 4):
@@ -195,9 +195,9 @@ def drives(t):
             second = [("lost_disk", [other]), ("lost_disk", [other], True), ("powerless", t.nodes + t.controllers)]
             for fault in ("changed_drive", [one], t.dice.choice(t.machine.drives[one]), how), t.dice.choice(second):
                 time.sleep(1)
-                if t.expect([17, 272], eventually(t.is_all_clear, 40), "repair ends within 40 s"):
+                if t.expect([17, 413], eventually(t.is_all_clear, 40), "repair ends within 40 s"):
                     with t.fault(*fault):
                         restart_a_source(t)
-    t.expect([37, 272], t.flows(), "output flows within 30 s of the last fault")
+    t.expect([37, 413], t.flows(), "output flows within 30 s of the last fault")
     squall(t, t.settings.seconds)
-    t.finish([11, 18, 272])
+    t.finish([11, 18, 413])

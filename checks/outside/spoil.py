@@ -175,7 +175,7 @@ def list_no_resumption(events):
 
 
 # These need a record that counts void tokens.
-SUCCESSOR_SPOILS = {"no reader is told": (261, tell_nobody), "no resumption is listed": (26, list_no_resumption)}
+SUCCESSOR_SPOILS = {"no reader is told": (402, tell_nobody), "no resumption is listed": (26, list_no_resumption)}
 BY_SCENE = {"successors": (SuccessorJudge, SUCCESSOR_SPOILS), "calm": (Judge, SPOILS), "calm_beams": (BeamJudge, BEAM_SPOILS), "salvage": (ChainJudge, CHAIN_SPOILS)}
 
 

@@ -83,10 +83,10 @@ def successors(t: Trial) -> None:
             if how in ("empty", "old"):
                 away.close()
             fed = passes_the_present(t, ["acked0", "acked1"]) if left else have_ended(t, t.sources)
-            if not t.expect([37, 260], goes_on(t, fed), f"the sources go on, with disks that are {how}"):
+            if not t.expect([37, 401], goes_on(t, fed), f"the sources go on, with disks that are {how}"):
                 break
         read = passes_the_present(t, t.holders) if left else have_ended(t, t.holders)
-        if not t.expect([37, 260], goes_on(t, read), f"the readers go on, with disks that were {how}"):
+        if not t.expect([37, 401], goes_on(t, read), f"the readers go on, with disks that were {how}"):
             break
     eventually(t.status, 10)
 
@@ -159,7 +159,7 @@ class SuccessorJudge(Judge):
                 began = min(it.position for it in self.events["opened"] if it.life == old)
                 is_listed = any(min(began + 1, e.position) <= it <= replaced[0] for it in own)
                 self.rule(
-                    [26, 261], is_listed, f"acknowledged tokens were replaced unseen, from {replaced[0]}", e
+                    [26, 402], is_listed, f"acknowledged tokens were replaced unseen, from {replaced[0]}", e
                 )
                 self.counts["tokens replaced"] = self.counts.get("tokens replaced", 0) + len(replaced)
             owners[mine] = np.where(is_lost[mine], owners[mine], e.life)
@@ -167,9 +167,9 @@ class SuccessorJudge(Judge):
             if e.output == "who":
                 where = np.s_[e.first : e.end]
                 owners[where] = np.maximum(owners[where], lives_in(e))
-                self.rule([2, 262], lives_in(e)[~is_withheld(e)].all(), f"{e.name} got zeros unmarked", e)
+                self.rule([2, 403], lives_in(e)[~is_withheld(e)].all(), f"{e.name} got zeros unmarked", e)
                 self.rule(
-                    [262], is_lost[where].any(1)[is_withheld(e)].all(), f"{e.name} lacks sound tokens", e
+                    [403], is_lost[where].any(1)[is_withheld(e)].all(), f"{e.name} lacks sound tokens", e
                 )
         return owners
 
@@ -211,7 +211,7 @@ class SuccessorJudge(Judge):
             story = (
                 f"{e.name} got {len(wrong)} tokens from {wrong[:1]} that are neither right nor declared void"
             )
-            self.rule([2, 26, 261, 262], not len(wrong), story, e)
+            self.rule([2, 26, 402, 403], not len(wrong), story, e)
             for what, count in (
                 (f"{e.output} compared", int(judged.sum())),
                 (f"{e.output} void", len(differs)),
@@ -225,10 +225,10 @@ class SuccessorJudge(Judge):
         sent = min(max(e.end for e in self.events["sent"] if e.source == it) for it in (0, 1))
         for e in self.events["ended"]:
             end = min(closed.values()) // (per_token := 1 if e.output == "who" else model.OVER)
-            self.rule([263], end <= sent // per_token, f"the stream ends at {end}, beyond what was sent", e)
+            self.rule([404], end <= sent // per_token, f"the stream ends at {end}, beyond what was sent", e)
             last = [it for it in self.events["got"] if it.name == e.name][-1]
             is_right = e.position >= end and self.is_void(last, np.arange(end, e.position)).all()
-            self.rule([29, 263], is_right, f"{e.name} ended at {e.position} in place of {end}", e)
+            self.rule([29, 404], is_right, f"{e.name} ended at {e.position} in place of {end}", e)
 
 
 def lives_in(got: SimpleNamespace) -> np.ndarray:

@@ -21,7 +21,7 @@ def turns(t: ArrayTrial) -> None:
     while time.monotonic() < until and t.catches_up():
         pair = t.dice.choice(PAIRS)
         if not t.expect(
-            [81, 258], eventually(lambda it=pair: sum(map(t.is_active, it)) == 1, 20), "one is active"
+            [81, 399], eventually(lambda it=pair: sum(map(t.is_active, it)) == 1, 20), "one is active"
         ):
             break
         new, old = sorted(pair, key=t.is_active)
@@ -75,7 +75,7 @@ def moving_slice(t: Trial, index: int) -> Iterator[list[str]]:
 )
 def suppliers(t: Trial) -> None:
     """A supplier falls behind, and a fault strikes as its slice moves. At times nobody reads, and a disk is lost."""
-    t.log("at stake", promises=[256])
+    t.log("at stake", promises=[397])
     until, found = time.monotonic() + t.settings.seconds, 0
     time.sleep(3)
     while time.monotonic() < until:
@@ -85,11 +85,11 @@ def suppliers(t: Trial) -> None:
                 victim = t.dice.choice([*senders, *senders, *map(t.homes.get, senders), t.leader()])
                 with t.fault(t.dice.choice(["killed", "paused"]), [victim]):
                     time.sleep(t.dice.choice([0.1, 0.5, 1.5, 3]))
-            t.expect([27, 115, 257], takes_input(t), "input is acknowledged within 30 s")
+            t.expect([27, 115, 398], takes_input(t), "input is acknowledged within 30 s")
             if is_unread and t.expect([17], eventually(t.is_all_clear, 30), "repair ends within 30 s"):
                 frames = range(first + t.settings.rate, acked_frames(t))
                 copies = np.sum([holds(t, node, frames) for node in t.nodes], 0)
-                t.expect([107, 112, 255], (copies >= 2).all(), "each acknowledged block is on two hosts")
+                t.expect([107, 112, 396], (copies >= 2).all(), "each acknowledged block is on two hosts")
                 t.count("blocks found twice", found := found + len(frames))
                 with t.fault("lost_disk", [t.dice.choice(t.nodes)]):
                     time.sleep(0.5)

@@ -162,7 +162,7 @@ class OneStopTrial(Trial):
 )
 def one_stop(t: OneStopTrial) -> None:
     """The old release is stopped or killed behind a backlog, amid switches and updates. A storm follows under the new."""
-    t.log("at stake", promises=[110, 269])
+    t.log("at stake", promises=[110, 410])
     t.operate("switches", "updates")
     time.sleep(8)
     t.machine.kill("loop")
@@ -183,12 +183,12 @@ def one_stop(t: OneStopTrial) -> None:
     t.hand_over([it["acknowledged"] for it in sorted(run["sources"], key=lambda it: it["range"])])
     for process in overlooked:
         is_told = eventually(lambda: "version" in (t.folder / "node0.log").read_text()[-2000:], 30)
-        t.expect([270], is_told and t.states()["node0"] != "up", "an old node is kept out, and says why")
+        t.expect([411], is_told and t.states()["node0"] != "up", "an old node is kept out, and says why")
         has_failed(process, 0)
         t.machine.start("node0")
-    t.expect([110, 269], t.flows(), "output flows under the new release")
+    t.expect([110, 410], t.flows(), "output flows under the new release")
     weather(t)
-    t.finish([110, 269])
+    t.finish([110, 410])
     if t.expect([84], eventually(lambda: t.machine.processes["file"].poll() == 0, 30), "the recording ends"):
         t.log("recorded", data=np.load(t.folder / "file.npy"))
 
