@@ -30,7 +30,7 @@ def test_a_loss_costs_the_same_tokens_and_no_others(site, case):
     restore(site, f"losses/572a65b0-{case}.tar.xz")
     before = json.loads((site.folder / "status.json").read_text())["run"]
     [lost] = (before["missing"] or before["losses"][0])["input"]
-    stored_losses.start_again(site)
+    site.up()
     stored_losses.second_half(case, site)
     assert_as_the_old_release_went_on(site, "copies", "sums")
     for name in "copies", "sums":
