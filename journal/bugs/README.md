@@ -33,6 +33,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C66](C66-lagging-source-after-many-losses.md) | On the smallest disks, a lagging source finds no room after many nodes are lost |  | [room.rs](../../crates/sim/tests/main/room.rs) | A larger reserve mended most of it, but left too much of the disks unused |
 | [C123](C123-up-on-a-full-file-system.md) | `retune up` does not start a cluster again on a full file system |  | [test_storage_up_on_a_full_file_system.py](../../checks/finds/storage/test_storage_up_on_a_full_file_system.py) | `up` itself needs no room now. A controller's own store still does |
 | [C122](C122-large-blocks-on-a-small-node.md) | A small node that must hold large blocks goes beyond its `--memory` |  | [test_storage_large_blocks.py](../../checks/finds/storage/test_storage_large_blocks.py) | No fix was tried |
+| [C605](C605-blocks-too-large-for-memory.md) | Blocks that are too large for every node's memory are accepted |  | [test_storage_large_blocks.py](../../checks/finds/storage/test_storage_large_blocks.py) | Refusing such a source worked, but three simulated tests declare less memory than that |
 | [F302](F302-a-long-plan-crowds-out-a-source.md) | On the smallest disks, a plan with long units can have a source refused |  | [hosts.rs](../../crates/sim/tests/main/hosts.rs) | No fix was tried |
 | [F57](F57-no-repair-on-full-file-systems.md) | Copies are not restored on replaced disks if the file systems fill before `--disk` |  | [test_storage_repair_on_full_file_systems.py](../../checks/finds/storage/test_storage_repair_on_full_file_systems.py) | `--disk` is held to the file system's size. Other files are not counted |
 | [C104](C104-cut-off-from-the-jurors.md) | A source with only the right to feed waits while it is cut off from most of its jurors |  | [a_source_goes_on_while_it_is_cut_off_from_most_of_its_jurors](../../crates/sim/tests/main/juries.rs) | Nothing. A node could carry its ballots |
