@@ -166,12 +166,11 @@ impl<'a> Draft<'a> {
     /// `start` to finish, and otherwise their end.
     fn handover(&self, input: usize, guest: Option<u64>, start: Option<Position>) -> Position {
         let ended = self.latest(input, guest, end);
+        // Outputs that are removed together have one position, which an output of another input may have needed.
+        let outputs = self.graph.outputs.numbers().filter(|&it| self.graph.outputs[it].life.guest == guest);
+        let outputs = Vec::from_iter(outputs);
         let is_timely = |&start: &Position| {
-            start < ended
-                && self
-                    .outputs(input, guest)
-                    .iter()
-                    .any(|&it| ended <= self.graph.handover(it, start, None).at)
+            start < ended && outputs.iter().any(|&it| ended <= self.graph.handover(it, start, None).at)
         };
         start.filter(is_timely).unwrap_or(ended)
     }

@@ -56,11 +56,9 @@ impl Forebears {
         outputs.retain(|&output| !graph.outputs[output].life.is_over(end));
         let stages = stages_behind(graph, outputs.into_iter().chain(mended.iter().copied()));
         let used = tables_used_by(graph, &stages);
-        // A retired stage no longer says which of its program's tables it used.
-        let retired = stages.iter().rev().map(|&it| graph[it].life).filter(|life| life.is_retired());
-        let others = programs.iter().copied().chain(retired.map(|life| life.guest));
         let first = mended.iter().rev().flat_map(|it| tables_of(graph, owner(it)));
-        let tables = first.chain(used.iter().copied()).chain(others.flat_map(|it| tables_of(graph, it)));
+        let tables =
+            first.chain(used.iter().copied()).chain(programs.iter().flat_map(|&it| tables_of(graph, it)));
         let shared = tables_used_by(graph, &stages_behind(graph, outputs_of(graph, Some(guest))));
         Forebears { tables: tables.collect(), used, shared, programs }
     }
@@ -132,9 +130,15 @@ fn stages_behind(graph: &Graph, outputs: impl IntoIterator<Item = usize>) -> BTr
     graph.stages_behind(outputs.into_iter().map(|output| graph.outputs[output].stream))
 }
 
-/// The latest program's come first.
+/// The latest program's come first. A retired stage no longer says which of its program's it used, so all those count.
 fn tables_used_by(graph: &Graph, stages: &BTreeSet<StageId>) -> Vec<usize> {
-    let tables = BTreeSet::from_iter(stages.iter().flat_map(|&stage| &graph[stage].tables).map(|it| it.0));
+    let mut tables = BTreeSet::new();
+    for stage in stages.iter().map(|&stage| &graph[stage]) {
+        match stage.life.is_retired() {
+            true => tables.extend(tables_of(graph, stage.life.guest)),
+            false => tables.extend(stage.tables.iter().map(|it| it.0)),
+        }
+    }
     tables.into_iter().rev().collect()
 }
 

@@ -52,7 +52,9 @@ pub fn with_update(seen: Observed, index: usize, from: Position) -> Result<Table
             let mut lives = (it.first.stage..it.end.stage).map(|stage| graph.stages[stage].life);
             lives.any(|life| !life.is_retired() && life.max_count() > 0)
         };
-        guest.is_some_and(|it| has_stages(it) && tables.of_table(heir).any(TableEntry::is_kept))
+        // The draft may just have lost its only version that the nodes keep.
+        let is_kept = seen.view().tables.iter().any(|it| it.table == heir && it.is_kept());
+        is_kept && guest.is_some_and(has_stages)
     };
     for heir in Vec::from_iter(tables.inheritance.heirs(entry.table, from).into_iter().filter(is_wanted)) {
         tables.put_copy(&entry, heir, from);

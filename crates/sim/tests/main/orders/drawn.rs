@@ -146,6 +146,8 @@ impl Sequence {
             2 if takes_over => join.drops = true,
             3 if recipe.gains.is_some() => {
                 let guest = self.pick(self.with_tables().into_iter().filter(|&it| it > 0));
+                // The manual does not say what a table has before its program's start.
+                let guest = guest.filter(|&it| self.manual.programs[it].start <= start);
                 join.carries = guest.map(|it| self.manual.programs[it].in_run("gains"));
             }
             _ => {}
@@ -266,10 +268,12 @@ impl Sequence {
         let queued =
             Vec::from_iter(self.manual.scans.range(self.site.fed + 1..).map(|(&at, &scan)| (at, scan)));
         let Some((at, scan)) = self.pick(queued.iter().copied().rev().skip(1)) else { return };
-        let is_scan = |index: &usize| self.manual.scans.values().any(|it| it == index);
-        let mut others = self.manual.programs.iter().enumerate().skip(1).filter(|(index, _)| !is_scan(index));
+        let is_queued = |index: usize| queued.iter().any(|it| it.0 >= at && it.1 == index);
+        let mut others = self.manual.programs.iter().enumerate().filter(|it| !is_queued(it.0));
         // Any other guest would take over.
-        if self.manual.programs[scan].is_replacement && others.all(|(_, it)| it.is_cancelled()) {
+        if self.manual.programs[scan].is_replacement
+            && others.all(|(_, it)| it.is_cancelled() || it.end.is_some_and(|end| end <= at))
+        {
             let is_done = self.remove(scan, Leave::at(&self.manual.programs[scan].name, at));
             self.count("queued scans that were removed", is_done);
         }
@@ -329,8 +333,14 @@ fn the_cluster_follows_the_manual_through_drawn_orders() {
     let (first, end) = seeds.split_once("..").expect("ORDER_SEEDS is a range, such as 0..100");
     let seeds = first.parse::<u64>().expect("it is a number")..end.parse().expect("it is a number");
     let is_shown = seeds.end == seeds.start + 1;
-    let outcomes: Vec<_> =
-        seeds.into_par_iter().map(|it| catch_unwind(|| Sequence::run(it, is_shown)).or(Err(it))).collect();
+    let outcomes: Vec<_> = seeds
+        .into_par_iter()
+        .map(|it| {
+            catch_unwind(|| Sequence::run(it, is_shown))
+                .or(Err(it))
+                .inspect_err(|seed| println!("seed {seed} has failed"))
+        })
+        .collect();
     let mut cases = Cases::new();
     outcomes.iter().flatten().flatten().for_each(|(case, count)| *cases.entry(case).or_default() += count);
     println!("{} sequences: {cases:#?}", outcomes.len());

@@ -116,3 +116,14 @@ fn a_guest_takes_over_although_the_last_sum_reaches_beyond_the_scan_that_is_queu
         assert_eq!(site.remove(Leave { next: Some("next".into()), ..Leave::at("out", AT) }), Ok(1000));
     }
 }
+
+#[test]
+fn a_guest_takes_over_every_input_at_its_start_although_an_output_of_one_ends_later() {
+    let recipe = Recipe { has_flags: true, ..Recipe::of(Tail::Filter(40)) };
+    let mut site = Site::new(&Recipe::of(Tail::Flagged), 2, 0);
+    site.join(Join::scan("first", &recipe, 0)).unwrap();
+    site.join(Join::guest("next", &recipe, AT)).unwrap();
+    site.remove(Leave::at("first", AT)).unwrap();
+    let succession = site.rig.view().amendments.succession.as_ref().unwrap();
+    assert_eq!([0, 1].map(|input| succession.terms(input)[1].from.0), [AT; 2]);
+}

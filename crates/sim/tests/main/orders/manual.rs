@@ -380,15 +380,28 @@ impl Manual {
         }
     }
 
+    /// Whether a stream depends on the flags other than by way of the stream `read`.
+    fn has_flags_beside(&self, stream: Stream, read: Stream) -> bool {
+        match stream {
+            _ if stream == read => false,
+            Stream::Input => false,
+            Stream::Output(program, "out") if self.tail(program, "out") == Tail::Flagged => true,
+            Stream::Output(program, "out") => self.has_flags_beside(Stream::Gained(program), read),
+            Stream::Gained(program) | Stream::Output(program, _) => {
+                self.has_flags_beside(self.programs[program].reads, read)
+            }
+        }
+    }
+
     /// Ends a program's outputs. Each gets every token whose turn is before the first of the `heir`.
     fn end(&mut self, program: usize, at: u64, heir: Option<usize>) {
         for output in self.programs[program].recipe.outputs() {
             let (stream, flags) = (Stream::Output(program, output), at.next_multiple_of(FLAG_STRETCH));
             let first_turn = heir.filter(|_| self.programs[program].start < at).map_or(0, |heir| {
                 let (samples, reads) = (self.turns(Stream::Gained(heir)).0, self.programs[heir].reads);
-                match (output, self.tail(program, output)) {
-                    ("seen", _) => flags,
-                    (_, Tail::Flagged) if reads != stream => samples.min(flags),
+                match output {
+                    "seen" => flags,
+                    _ if self.has_flags_beside(stream, reads) => samples.min(flags),
                     _ => samples,
                 }
             });

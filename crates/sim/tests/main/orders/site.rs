@@ -102,12 +102,15 @@ impl Site {
 
     #[track_caller]
     pub fn reply(&mut self, operator: usize, id: u64) -> Result<Reply, RequestError> {
-        let mut reply = None;
+        let (mut reply, late) = (None, self.rig.now + Duration::from_secs(40));
         self.rig.until("a reply", |rig| {
             reply = rig.operators[operator].reply(id);
-            reply.is_some()
+            reply.is_some() || rig.now > late
         });
-        reply.expect("it has come")
+        reply.unwrap_or_else(|| match self.order(Request::LatestStatus) {
+            Ok(Reply::Status(status)) => panic!("an order waits for {:?}", status.waiting_for),
+            other => panic!("an order waits, and the status is {other:?}"),
+        })
     }
 
     #[track_caller]

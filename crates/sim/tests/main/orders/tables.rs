@@ -135,3 +135,30 @@ fn a_guest_does_not_come_before_a_scan_whose_gains_are_final_unless_told() {
     site.remove(Leave { drops: true, ..Leave::at("out", AT + 8) }).unwrap();
     assert_eq!(gains(&mut site, "next", AT + 16), [1, 9]);
 }
+
+#[test]
+fn a_live_table_is_not_dropped_in_silence_after_its_program_has_left() {
+    let mut site = calibrated();
+    site.join(scan("between", FRAME)).unwrap();
+    site.join(scan("later", 3 * AT)).unwrap();
+    site.remove(Leave::at("between", FRAME)).unwrap();
+    site.feed(AT);
+    site.rig.until("the program to leave", |rig| {
+        rig.operators[0].resolved().run.as_ref().is_some_and(|run| run.graph.outputs[0].life.is_retired())
+    });
+    let refusal = site.join(Join::scan("next", &Recipe::default(), 2 * AT)).unwrap_err();
+    assert!(refusal.contains("no table of that name"), "{refusal}");
+}
+
+#[test]
+fn an_update_reaches_a_queued_scan_whose_only_kept_version_it_overrules() {
+    let mut site = Site::new(&Recipe::default(), 2, 0);
+    site.join(scan("first", AT)).unwrap();
+    site.set("first.gains", 7, Some(AT / 2)).unwrap();
+    site.join(scan("second", 2 * AT)).unwrap();
+    site.join(scan("third", 3 * AT)).unwrap();
+    site.feed(FRAME);
+    site.rig.until("the first versions to expire", |rig| rig.view().tables.iter().any(|it| it.expired));
+    site.set("second.gains", 9, Some(AT / 4)).unwrap();
+    assert_eq!(gains(&mut site, "third", 3 * AT), [9]);
+}
