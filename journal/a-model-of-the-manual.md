@@ -18,4 +18,15 @@ The same author wrote the model and the rules' new code, so a rule that is wrong
 
 ## What it found
 
-In the first 800 sequences: A543, a second way into A542, and a refused `remove` that offered a finished program as the next one.
+| sequences | failed | why |
+|---|--:|---|
+| 0..800, as the model was written | 34, and then 0 | A543, a second way into A542, a refused `remove` that offered a finished program as the next one, and the model's wait for a fault. |
+| 100000..110000 | 16 | C545, A546, a sparse input that was handed over late (see A543), and three mistakes of the model. All but C545's seed, 107678, passed once the others were mended. |
+| 300000..302000, with C545 still open | 1 | Seed 300476 hangs. Its orders are those of C545, but it was not traced. |
+
+**The last mend, C545's, has been through no such run.** A clean run of 10,000 fresh sequences is still owed, and should begin with those two seeds. It takes about 50 core-minutes.
+The model has not been run on the code before these fixes, so it is not known how many of their bugs it would have found.
+
+## A lead that is left
+
+A `switch` once returned just after a change of leader, and its plan was undone 6 s later. A plan that was kept can still be undone while readers guard it, as [the manual](../docs/plans.md) says. It was not staged.

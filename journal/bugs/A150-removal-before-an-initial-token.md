@@ -13,7 +13,7 @@ But they lie just after their program's start, so the leader took none to be fin
 
 Once the input has reached a program's start, a plain `remove` ends such an output no earlier than the next frame.
 
-Two like cases are not covered, and we have not shown either: a `replace` at that very position, and a removal while the input is a few frames short of the guest's start.
+A `replace` at that very position became [A516](A516-a-token-of-a-cancelled-scan.md), whose fix also covers a removal while the input is just short of the guest's start.
 
 ## Tests
 

@@ -11,7 +11,7 @@ Likewise, a program that only had its last tokens to finish was offered as the n
 
 ## Fix
 
-Both go by the turns of the tokens.
+Both go by the turns of the tokens. The model then found that a sparse input changed hands only where an output of another input ended. All of a program's outputs now count.
 
 ## Tests
 

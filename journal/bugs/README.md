@@ -163,7 +163,9 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A473](A473-a-switch-answered-with-another-plan.md) | After a change of leader, `switch` was answered with another order's plan | with its test | [answers.rs](../../crates/sim/tests/main/orders/answers.rs) | Format: a new section of the control store |
 | [F474](F474-half-of-an-undo.md) | A new leader undid only half of a switch | with its test | [probation.rs](../../crates/protocol/src/controller/plans/probation.rs) | Format: the same section as for A473 |
 | [A544](A544-flags-of-other-samples.md) | A guest could pair samples with the flags of others | with its test | [test_replace.py](../../tests/guests/test_replace.py) | Such a start is refused |
-| [A150](A150-removal-before-an-initial-token.md) | A plain `remove` could end an output before an initial token that its reader had | with its test | [endings.rs](../../crates/sim/tests/main/endings.rs) | Two like cases are untested. |
+| [C545](C545-a-queued-scan-with-no-version.md) | An update could leave a queued scan with no version of its table | 6b64440b | [tables.rs](../../crates/sim/tests/main/orders/tables.rs) | None |
+| [A546](A546-a-retired-table-is-dropped.md) | A replacement dropped a live table in silence once its program had retired | 6b64440b | [tables.rs](../../crates/sim/tests/main/orders/tables.rs) | None |
+| [A150](A150-removal-before-an-initial-token.md) | A plain `remove` could end an output before an initial token that its reader had | with its test | [endings.rs](../../crates/sim/tests/main/endings.rs) | None |
 | [A135](A135-bursts-beside-spikes-and-new-gains.md) | `bursts` gave wrong numbers or false candidates beside spikes, new gains, uneven pulses and few powers | with its tests | [test_bursts_beside_trouble.py](../../tests/programs/test_bursts_beside_trouble.py) | One more fit of the levels for each burst |
 | [A130](A130-a-refusal-while-no-controller-runs.md) | A successor with another folder misread a sender that was refused while no controller ran | with its tests | [test_refusal_in_an_outage.py](../../tests/gateway/test_refusal_in_an_outage.py) | Protocol and format. A page of each node's disk for a slice that has refused a sender |
 | [A131](A131-ones-that-no-source-has-checked.md) | A user's 1 was taken for some samples that a feed had stored as missing | with its tests | [test_flags_taken_over.py](../../tests/ingest/test_flags_taken_over.py) | Some true ones are refused |
