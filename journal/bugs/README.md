@@ -10,6 +10,10 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
+| [A700](A700-an-early-history-with-a-slower-input.md) | A guest with a slower input can replay from a history that was saved too early |  | [test_guests_replay.py](../../checks/finds/guests/test_guests_replay.py) | No fix was tried |
+| [A701](A701-carry-ignores-a-mend.md) | A scan that was queued with `--carry` ignores the gains that are then set for a mend |  | [test_guests_tables.py](../../checks/finds/guests/test_guests_tables.py) | No fix was tried |
+| [A702](A702-a-handover-before-the-first-update.md) | `remove` hands over to a guest with default gains if that has a version for a later position |  | [test_guests_tables.py](../../checks/finds/guests/test_guests_tables.py) | No fix was tried |
+| [A703](A703-a-removed-scan-passes-its-table-on.md) | A queued scan that `remove` empties has passed its gains on |  | [test_guests_tables.py](../../checks/finds/guests/test_guests_tables.py) | No fix was tried |
 | [A407](A407-a-wrong-dm-or-a-false-burst.md) | The search gives wrong numbers beside a gliding gain, or beyond its longest sweep |  | [test_bursts_at_the_edges.py](../../checks/finds/bursts/test_bursts_at_the_edges.py) | No fix was tried |
 | [B420](B420-one-frame-costs-a-backlog.md) | Behind a backlog, one lost frame costs the output of state for all of it |  | [test_storage_withheld_backlog.py](../../checks/finds/storage/test_storage_withheld_backlog.py) | No fix was tried |
 | [B426](B426-bursts-that-are-not-searched.md) | The search misses bursts at the end of a stream, and beside a gain that surges |  | [test_bursts_at_the_edges.py](../../checks/finds/bursts/test_bursts_at_the_edges.py) | No fix was tried |
