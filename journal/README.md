@@ -92,6 +92,8 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [Decoding and salvage](gateway-decoding.md): what a packet must say of itself, and where the gateway's lines went.
 - [Layouts and readers](layouts.md): a lane keeps its bytes as they came, so no rule of time had to change.
 - [The layout is stated](stated-layout.md): a sender is believed for its own descriptors or the operator's word, and never for a wait.
+- [Twins at the gateway](twins-at-the-gateway.md): the limits that are left, each with two situations that no receiver can tell apart.
+- [An oracle with its own clock](an-oracle-with-its-own-clock.md): a clock that is wrongly low or unset no longer excuses itself.
 - [A sender's standing](standing-of-senders.md): every fall in it is a verdict, which takes samples back and outlives drains and moves.
 - [Which input has the flags](pairs-of-flags.md): one function says, and a fill waits for the ones that are on their way.
 - [Handover notes](handover-notes.md): how a gateway's refusals reach its successors with no controller, and why they are not in the blocks.

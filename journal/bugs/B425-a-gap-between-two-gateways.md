@@ -10,7 +10,7 @@ The new gateway could not start before the old one had left its port, and 0.3 to
 
 ## Fix
 
-With `--await-port` the new gateway starts first, opens its sources or stands by, and binds its socket as soon as that succeeds. The manual's steps use it. Sharing the port would need `SO_REUSEPORT` in the old release, and would let a slip take half of the packets.
+With `--await-port` the new gateway starts first, opens its sources or stands by, and binds its socket as soon as that succeeds. The manual's steps use it. The gap that is left has not been measured. Sharing the port would need `SO_REUSEPORT` in the old release, and would let a slip take half of the packets.
 
 The stop itself still gives flagged zeros, whose samples [a dump reaches](B489-salvage-of-released-input.md). A burst just before the stop was lost only in the upgrade that replaced the search's stages. A trigger confirms nothing that it has only half seen.
 

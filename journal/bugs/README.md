@@ -73,6 +73,15 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 |---|---|---|---|---|
 | [A477](A477-one-beam-spliced-onto-another.md) | `feed` and `reprocess` spliced one DADA beam onto another, or dropped it | with its test | [test_files_that_continue.py](../../tests/formats/test_files_that_continue.py) | An overlap is read when the files are opened |
 | [A476](A476-two-vdif-scans-are-joined.md) | `reprocess` joined separate VDIF scans | with its test | [test_files_that_continue.py](../../tests/formats/test_files_that_continue.py) | None |
+| [A560](A560-a-change-that-was-heard-late.md) | A gateway that heard a change of layout only when it was repeated kept the samples since the first | with its test | [descriptors.rs](../../crates/gateway/tests/main/descriptors.rs) | None |
+| [A411](A411-flags-of-lost-samples.md) | After a give-up, the flags still said that the lost samples had arrived | with its test | [test_after_lost_input.py](../../tests/gateway/test_after_lost_input.py) | More flags are withheld |
+| [C462](C462-no-gateway-after-a-give-up.md) | No gateway could start after a give-up | with its test | [test_after_lost_input.py](../../tests/gateway/test_after_lost_input.py) | None |
+| [C463](C463-a-standby-exits-at-a-loss.md) | A standby exited if input was missing as it took over | with its test | [test_after_lost_input.py](../../tests/gateway/test_after_lost_input.py) | None |
+| [F442](F442-a-slice-that-is-late-everywhere.md) | With `--placed`, a slice that was late at every gateway moved every ten seconds | with its test | [offer.rs](../../crates/client/src/gateway/offer.rs) | None |
+| [B424](B424-heaps-of-over-four-seconds.md) | Zeros did not wait for heaps of over 4 s | with its test | [long_heaps.rs](../../crates/gateway/tests/main/long_heaps.rs) | None |
+| [A406](A406-a-clock-one-heap-ahead.md) | The first packets of a long heap that was one heap ahead were flagged as real | with its test | [long_heaps.rs](../../crates/gateway/tests/main/long_heaps.rs) | Long heaps are delayed |
+| [A409](A409-a-clock-that-an-election-forgot.md) | A gateway that started after an election, with no majority heard, had an unset clock | with its test | [clocks.rs](../../crates/gateway/tests/main/clocks.rs) | Protocol |
+| [A413](A413-the-first-votes.md) | A gateway that started while half of the clocks lagged believed those for 0.1 s | with its test | [lagging.rs](../../crates/gateway/tests/main/lagging.rs) | The first frames wait |
 | [B422](B422-overload.md) | An overloaded gateway passed a fraction of what it could | with its test | [shedder.rs](../../crates/client/src/gateway/shedder.rs) | Such packets are not counted |
 | [F488](F488-no-alert-for-a-filled-slice.md) | No alert fired while a dead gateway's antennas were filled with zeros | with its test | [test_monitoring.py](../../tests/operating/test_monitoring.py) | None |
 | [F487](F487-a-link-on-a-silent-network.md) | A gateway took calls on the network of the controller's first address, although that was silent | with its test | [test_host_names.py](../../tests/operating/test_host_names.py) | None |

@@ -5,7 +5,7 @@
 //! controller a [`Report`] with a vote for each antenna that it hears, and the [`Reply`] has the [`Bounds`] that all
 //! gateways' votes set.
 //!
-//! Nothing here is stored, and a new leader starts from nothing.
+//! Nothing here is stored. A new leader takes the clock from any gateway that has it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -32,6 +32,8 @@ pub struct Report {
     pub furthest: u64,
     /// The position that the gateway's clock has surely reached, if that runs.
     pub position: Option<u64>,
+    /// The same, if a majority has set that clock.
+    pub set_position: Option<u64>,
     /// A time that the leader had surely reached when the report was made. It bounds the report's age.
     /// A report that does not echo the present leader only fetches its time, and changes nothing.
     pub echo: Option<LeaderTime>,
@@ -138,6 +140,11 @@ impl Bounds {
         })
     }
 
+    fn agreed_on(position: u64) -> Bounds {
+        let [surely_reached, maybe_reached, not_passed, half_reached] = [position; 4];
+        Bounds { surely_reached, maybe_reached, not_passed, half_reached, is_agreed: true }
+    }
+
     fn advanced_by(self, samples: u64) -> Bounds {
         let [surely_reached, maybe_reached, not_passed, half_reached] =
             [self.surely_reached, self.maybe_reached, self.not_passed, self.half_reached]
@@ -172,6 +179,12 @@ impl ArrayClock {
             self.furthest = self.furthest.max(report.furthest);
             if report.position > self.start.map(advanced) {
                 self.start = report.position.map(|it| (seconds, it));
+            }
+            // A slow report would give a clock that is behind.
+            if let Some(position) =
+                report.set_position.filter(|_| now.saturating_sub(echo.time) <= report.tolerance / 4)
+            {
+                self.last_agreed.get_or_insert((seconds, Bounds::agreed_on(position)));
             }
             self.note_hearing(seconds, band, report);
             is_active_deaf = self.is_active_deaf(seconds, band, report);

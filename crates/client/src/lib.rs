@@ -57,7 +57,7 @@ pub use consumer::{Consumer, ConsumerOptions};
 pub use endpoint::{check_slice, find_input, find_output};
 pub use error::{Error, Result};
 pub use feed::{Feed, FeedOptions, FeedPosition, Flags, close_input, source_to_append};
-pub use flags::USUAL_FLAGS;
+pub use flags::{USUAL_FLAGS, find_flags};
 pub use history::SavedHistory;
 pub use packers::MIN_WINDOW;
 pub use receipts::Receipts;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use retune_net::limits::CONTROLLER_TURN;
 use retune_net::{Limits, Listener, Security};
 use retune_protocol::controller::SideRecords;
-use retune_protocol::controller::{CheckNotes, Controller, Effect};
+use retune_protocol::controller::{CheckNotes, Controller, Effect, FindFlags};
 use retune_protocol::request::Reply;
 use retune_protocol::status::Status;
 use retune_protocol::view::{OtherFormat, View, check_format};
@@ -50,7 +50,7 @@ pub async fn serve(
     address: String,
     controllers: Vec<String>,
     mut store: Store,
-    check_notes: CheckNotes,
+    note_readers: (CheckNotes, FindFlags),
 ) -> Result<Infallible, Error> {
     let limits = Limits {
         // No bulk bytes pass through a controller.
@@ -67,7 +67,7 @@ pub async fn serve(
     loop {
         let records = stand_by(&mut links, &mut store, controllers.len()).await?;
         let controller = match take_office(&records, address.clone(), controllers.len(), links.now()) {
-            Ok(controller) => controller.with_check_of_notes(check_notes),
+            Ok(controller) => controller.with_readers_of_notes(note_readers),
             Err(error) => {
                 drop(links);
                 store.resign().await;

@@ -107,6 +107,17 @@ impl Clock {
         self.rivals != [None; 2]
     }
 
+    /// Whether it has seen a count in which a majority agreed, or two halves disputed.
+    pub fn has_seen_verdict(&self) -> bool {
+        self.max_agreed.is_some() || self.is_disputed()
+    }
+
+    /// The position that it has surely reached, if a majority has set it and it is known well enough to be passed on.
+    pub fn legacy(&self, now: Duration) -> Option<u64> {
+        let is_sharp = self.max_offset - self.min_offset <= self.samples_in(self.settings.tolerance() / 4);
+        (self.is_set() && !self.is_disputed() && is_sharp).then(|| self.reading(now)[0])
+    }
+
     /// Whether the votes of `time` have had their chance to move the clock.
     pub fn has_counted(&self, time: Duration) -> bool {
         self.counted_until >= Some(time)

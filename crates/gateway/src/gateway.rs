@@ -251,12 +251,14 @@ impl Gateway {
     /// Takes back the pieces of a lane, as far as they have not been sent on.
     pub fn handle_misread(&mut self, lane: usize) {
         self.last_senders[lane] = None;
+        self.intake.admit_first_votes(&mut self.window, self.now);
         self.window.salvage_misread(lane, None);
     }
 
     /// Takes back all pieces from a position on, since the program now reads them otherwise. Those that have been sent
     /// on go too, or they would be sent again by the next source.
     pub fn handle_misread_from(&mut self, position: u64) {
+        self.intake.admit_first_votes(&mut self.window, self.now);
         (0..self.settings.lanes()).for_each(|lane| self.window.salvage_misread(lane, Some(position)));
     }
 
@@ -451,6 +453,7 @@ impl Gateway {
     /// `wanted` begins at the source's position. It ends where a predecessor's samples begin again, or at `u64::MAX`.
     pub fn poll_closed(&mut self, wanted: Range<u64>) -> Option<Closed> {
         let Role::Active { next } = &mut self.role else { return None };
+        (!self.intake.is_holding_first_votes()).then_some(())?;
         let wanted = wanted.start..wanted.end.min(self.end_of_turn);
         self.window.close(wanted, &self.mark).inspect(|closed| *next = closed.positions.end.max(*next))
     }

@@ -5,13 +5,14 @@
 use std::time::Duration;
 
 use crate::clock::Clock;
+use crate::first_votes::FirstVotes;
 use crate::lag::Lag;
 use crate::ledger::{Content, Ledger, SIGN_REACH};
 use crate::mark::Mark;
 use crate::piece::Span;
 use crate::stamp::{Heap, Sighting, Stamp};
 use crate::verdict::{Verdict, judge};
-use crate::votes::{self, Votes};
+use crate::votes::Votes;
 use crate::waiting::Key;
 use crate::window::{Repeat, Window};
 use crate::wraps::Bearings;
@@ -24,6 +25,8 @@ pub(crate) struct Intake {
     settings: Settings,
     clock: Clock,
     votes: Votes,
+    /// It is `None` once they have been let in.
+    first_votes: Option<FirstVotes>,
     ledgers: Vec<Ledger>,
     /// The furthest position that has been heard, here and by any gateway. They are apart because a reply may be far
     /// newer than the packets in the socket. A late packet counts only once it is known whether the array was as late.
@@ -39,6 +42,7 @@ impl Intake {
         Intake {
             clock: Clock::new(settings.clone(), first),
             votes: Votes::new(settings.clone()),
+            first_votes: settings.sample_rate.map(|_| FirstVotes::default()),
             ledgers: (0..settings.lanes()).map(|_| Ledger::new(settings.lanes())).collect(),
             heard: Mark::new(settings.wait, 0),
             told: None,
@@ -103,6 +107,7 @@ impl Intake {
             votes: self.votes.cast(now).collect(),
             furthest: self.heard.position().max(stored),
             position: self.clock.is_running().then(|| self.clock.reading(now)[0]),
+            set_position: self.clock.legacy(now),
             echo: self.clock.echo(now),
         }
     }
@@ -140,8 +145,34 @@ impl Intake {
         stamp
     }
 
-    /// Places a packet, or lets it wait with its heap, or salvages it.
+    /// Places a packet, or lets it wait, or salvages it.
     pub fn admit(&mut self, window: &mut Window, now: Duration, stamp: Stamp, span: Span) {
+        let first_votes = self.first_votes.as_mut().filter(|_| !self.clock.has_seen_verdict());
+        if !first_votes.is_some_and(|it| it.hold(window, stamp, span)) {
+            self.admit_first_votes(window, now);
+            self.judge_packet(window, now, stamp, span);
+        } else if !stamp.is_ahead {
+            window.note_placed(stamp.seen.end);
+        }
+    }
+
+    /// Whether packets wait for the first count. No frame may be closed meanwhile.
+    pub fn is_holding_first_votes(&self) -> bool {
+        self.first_votes.as_ref().is_some_and(|it| !it.is_empty())
+    }
+
+    /// Judges the packets that have waited for the first count, by the clock as it is now.
+    pub fn admit_first_votes(&mut self, window: &mut Window, now: Duration) {
+        for packet in self.first_votes.take().map(|it| it.release(window)).unwrap_or_default() {
+            let (Stamp { seen, heap_start, heap_end, is_last_of_heap, .. }, span) =
+                (packet.stamp, packet.span());
+            let stamp = self.stamp(span.lane, seen, [heap_start, heap_end], is_last_of_heap);
+            // A clock that has gone back meanwhile must not make it look timely.
+            self.judge_packet(window, now, if packet.stamp.is_behind { packet.stamp } else { stamp }, span);
+        }
+    }
+
+    fn judge_packet(&mut self, window: &mut Window, now: Duration, stamp: Stamp, span: Span) {
         let Stamp { seen, is_ahead, is_behind, .. } = stamp;
         let is_passed = is_behind && (seen.end < self.due(seen.arrival) || seen.end <= window.first_open());
         let furthest = if is_behind { self.furthest() } else { 0 };
@@ -248,12 +279,13 @@ impl Intake {
     fn join(&self, window: &mut Window, lane: usize, packet: &Heap) -> Option<Key> {
         let is_closed = packet.reach <= window.first_open();
         let (key, entry) = window.waiting().last_up_to(lane, packet.start)?;
+        let is_unfinished = entry.verdict == Verdict::Unfinished && !entry.heap.was_behind;
         let (is_salvaged, heap) = (entry.is_salvaged(), &mut entry.heap);
         let standing = |it: &Heap| (it.was_behind, it.is_overtaken, it.has_timely_mate);
         let may_be_early = self.clock.is_ahead(Sighting { arrival: packet.first_arrival, end: packet.end });
         let is_mate = heap.start == packet.start
             && (heap.was_ahead || may_be_early || standing(heap) == standing(packet))
-            && packet.first_arrival <= heap.best.arrival + self.settings.burst();
+            && (is_unfinished || packet.first_arrival <= heap.best.arrival + self.settings.burst());
         // The notes on a long late stretch would be too many, so those of each moment are kept as one.
         let goes_on = is_salvaged
             && is_closed
@@ -279,6 +311,11 @@ impl Intake {
     }
 
     pub fn review(&mut self, window: &mut Window, now: Duration) {
+        if self.clock.has_seen_verdict()
+            || self.first_votes.as_ref().is_some_and(|it| it.is_overdue(&self.settings, now))
+        {
+            self.admit_first_votes(window, now);
+        }
         window.free_zeros();
         for lane in 0..self.ledgers.len() {
             // A heap to which the clock has gone back vouches for those before it.
@@ -303,6 +340,7 @@ impl Intake {
 
     /// For the end of the stream under an unset clock, when nobody can be made late any more.
     pub fn believe_all(&mut self, window: &mut Window, now: Duration) {
+        self.admit_first_votes(window, now);
         for lane in 0..self.ledgers.len() {
             while let Some(key) = window.waiting().next(lane, None) {
                 self.believe(window, now, key);
@@ -312,6 +350,7 @@ impl Intake {
 
     /// For the gateway's exit, after which no sign of a wrong clock can come.
     pub fn finish(&mut self, window: &mut Window, now: Duration) {
+        self.admit_first_votes(window, now);
         if self.clock.is_set() {
             self.review(window, now);
             self.review(window, now + SIGN_REACH.max(self.settings.burst()));
@@ -325,7 +364,7 @@ impl Intake {
         let (heap, ledger) = (&mut entry.heap, &mut self.ledgers[key.lane]);
         let votes_end = |heap: &Heap| {
             let length = heap.end - heap.start;
-            heap.last_arrival + votes::window(&self.settings, length) + self.settings.tolerance()
+            heap.last_arrival + self.votes.window(length) + self.settings.tolerance()
         };
         if heap.was_behind
             && !heap.is_overtaken

@@ -26,6 +26,7 @@ mod asked;
 mod clock;
 mod closed;
 mod ending;
+mod first_votes;
 mod frames;
 mod gateway;
 mod intake;

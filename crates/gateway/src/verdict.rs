@@ -13,6 +13,7 @@ use crate::Settings;
 use crate::clock::Clock;
 use crate::ledger::{Ledger, SIGN_REACH};
 use crate::stamp::{Heap, Sighting};
+use crate::votes::LONGEST_HEAP;
 
 /// How long an antenna has to catch up after an overtaken heap.
 const CATCH_UP_TIME: Duration = Duration::from_secs(10);
@@ -52,10 +53,11 @@ pub(crate) fn judge(
         let deadline = heap.best.arrival + 2 * settings.tolerance();
         return if now >= deadline && clock.has_counted(deadline) { Verdict::Early } else { Verdict::Ahead };
     }
-    // Its sender may send each packet as it is sampled, or these are the first of a burst that is early.
-    if clock.is_ahead(Sighting { arrival: heap.last_arrival, end: heap.end })
-        && now < heap.first_arrival + settings.burst()
-    {
+    // Its sender may send each packet as it is sampled, or these are the first of a burst that is early. The rest can show
+    // that for as long as the heap's end is ahead of the clock.
+    let ends_ahead = |arrival| clock.is_ahead(Sighting { arrival, end: heap.end });
+    let may_be_shown = !heap.was_behind && ends_ahead(now) && now < heap.first_arrival + LONGEST_HEAP;
+    if ends_ahead(heap.last_arrival) && (may_be_shown || now < heap.first_arrival + settings.burst()) {
         return Verdict::Unfinished;
     }
     if !heap.was_behind {

@@ -7,15 +7,17 @@ use retune_array_clock::Vote;
 use crate::Settings;
 use crate::stamp::{Sighting, Stamp};
 
-/// Zeros wait for the end of a heap, and votes last for one, as long as it takes no longer than this. Without a limit,
-/// one stray packet could stop the output.
-const LONGEST_HEAP: Duration = Duration::from_secs(4);
+/// Zeros wait for the end of a heap, and votes last for one, as long as it takes no longer than this, or than two heaps in a
+/// row have. Without a limit, one stray packet could stop the output.
+pub(crate) const LONGEST_HEAP: Duration = Duration::from_secs(4);
 /// A lane's recent packets are kept as the best of each of so many periods, which together cover a window.
 const PERIODS: usize = 4;
 
 pub(crate) struct Votes {
     settings: Settings,
     lanes: Vec<Option<Lane>>,
+    /// In samples. See [`LONGEST_HEAP`].
+    longest_heap: u64,
 }
 
 struct Lane {
@@ -34,16 +36,18 @@ struct Lane {
 
 impl Votes {
     pub fn new(settings: Settings) -> Votes {
-        Votes { lanes: (0..settings.lanes()).map(|_| None).collect(), settings }
+        let longest_heap = (settings.rate() * LONGEST_HEAP.as_secs_f64()) as u64;
+        Votes { lanes: (0..settings.lanes()).map(|_| None).collect(), longest_heap, settings }
     }
 
     pub fn hear(&mut self, lane: usize, stamp: Stamp) {
         let (Stamp { seen, .. }, settings) = (stamp, &self.settings);
+        let length = stamp.heap_end - stamp.heap_start;
         let lane = self.lanes[lane].get_or_insert_with(|| Lane {
             last: stamp,
             reached: 0,
             last_voter: stamp,
-            window: window(settings, stamp.heap_end - stamp.heap_start),
+            window: window(settings, length.min(self.longest_heap)),
             best_of_periods: [seen; PERIODS],
             period_start: seen.arrival,
         });
@@ -51,14 +55,21 @@ impl Votes {
         if seen.end <= lane.reached {
             return;
         }
-        lane.last_voter = stamp;
+        let last = std::mem::replace(&mut lane.last_voter, stamp);
+        if last.heap_end == stamp.heap_start
+            && last.heap_end - last.heap_start == length
+            && !last.is_ahead
+            && !stamp.is_ahead
+        {
+            self.longest_heap = self.longest_heap.max(length);
+        }
         if !stamp.is_ahead {
             lane.reached = seen.end;
         }
         if seen.arrival >= lane.period_start + lane.window / (PERIODS as u32 - 1) {
             lane.best_of_periods.rotate_right(1);
             (lane.best_of_periods[0], lane.period_start) = (seen, seen.arrival);
-            lane.window = window(settings, stamp.heap_end - stamp.heap_start);
+            lane.window = window(settings, length.min(self.longest_heap));
         } else if seen.lead(settings.rate()) >= lane.best_of_periods[0].lead(settings.rate()) {
             lane.best_of_periods[0] = seen;
         }
@@ -102,14 +113,18 @@ impl Votes {
         let begun = heaps.map(|(start, end)| {
             (position.cast_signed().wrapping_sub_unsigned(end)).rem_euclid((end - start).max(1).cast_signed())
         });
-        let longest = self.settings.rate() * LONGEST_HEAP.as_secs_f64();
-        position.saturating_sub((begun.max().unwrap_or(0) as u64).min(longest as u64))
+        position.saturating_sub((begun.max().unwrap_or(0) as u64).min(self.longest_heap))
+    }
+
+    /// How far back the vote of a lane with such heaps looks.
+    pub fn window(&self, heap_samples: u64) -> Duration {
+        window(&self.settings, heap_samples.min(self.longest_heap))
     }
 }
 
 /// How far back a vote looks. That must reach the end of the last burst while the start of the next one arrives.
-pub(crate) fn window(settings: &Settings, heap_samples: u64) -> Duration {
+fn window(settings: &Settings, heap_samples: u64) -> Duration {
     let seconds = settings.sample_rate.map_or(0.0, |rate| heap_samples as f64 / rate);
-    let heap = Duration::try_from_secs_f64(seconds).unwrap_or(LONGEST_HEAP).min(LONGEST_HEAP);
+    let heap = Duration::try_from_secs_f64(seconds).unwrap_or(LONGEST_HEAP);
     (heap + heap / 2).max(settings.tolerance() / 2)
 }

@@ -58,6 +58,8 @@ pub(crate) struct Window {
     /// How many bytes have arrived in the frames from the floor on.
     held_bytes: u64,
     supplied_bytes: u64,
+    /// The memory of the packets that wait for the first count.
+    reserved_bytes: usize,
     /// Whether the last frame that was wanted found no room.
     is_full: bool,
 }
@@ -78,6 +80,7 @@ impl Window {
             real_positions: vec![0; settings.lanes()],
             held_bytes: 0,
             supplied_bytes: 0,
+            reserved_bytes: 0,
             is_full: false,
             settings,
         }
@@ -121,7 +124,18 @@ impl Window {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.frames.count() * self.settings.frame_bytes() + self.waiting.memory_bytes()
+        self.frames.count() * self.settings.frame_bytes() + self.waiting.memory_bytes() + self.reserved_bytes
+    }
+
+    /// Counts memory that is used elsewhere, unless it would take over half of the buffer. Its packets need the rest as frames.
+    pub fn reserve(&mut self, bytes: usize) -> bool {
+        let has_room = self.memory_bytes() + bytes <= self.settings.buffer_bytes / 2;
+        self.reserved_bytes += if has_room { bytes } else { 0 };
+        has_room
+    }
+
+    pub fn free_reserved(&mut self) {
+        self.reserved_bytes = 0;
     }
 
     pub fn arrivals(&self) -> Arrivals {

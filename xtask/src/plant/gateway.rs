@@ -20,6 +20,20 @@ const BUGS: &[Bug] = &[
         broken: "map_or(f64::MIN, |it| it.timely_lead.min(f64::MIN))",
     },
     Bug {
+        name: "set the clock back to the antenna that is furthest behind",
+        breaks: "a true clock",
+        file: "array-clock/src/lib.rs",
+        sound: "nth_least(majority - 1, 1)",
+        broken: "nth_least(0, 1)",
+    },
+    Bug {
+        name: "leave the clock unset unless all antennas agree",
+        breaks: "a true clock",
+        file: "array-clock/src/lib.rs",
+        sound: "is_agreed: agreeing >= majority,",
+        broken: "is_agreed: agreeing >= antennas,",
+    },
+    Bug {
         name: "let the slice's record outrank a predecessor's refusal",
         breaks: "nothing misread",
         file: "formats/src/spead/senders.rs",

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf, absolute};
 
 use clap::builder::BoolishValueParser;
 use miette::{IntoDiagnostic, Report, Result, bail};
-use retune_client::check_notes;
 use retune_client::{Client, ClusterFile};
+use retune_client::{check_notes, find_flags};
 use retune_controller::store::Store;
 use retune_net::{Listener, Security};
 use retune_node::host_name;
@@ -95,7 +95,7 @@ impl Controller {
             let controllers = file.controllers.clone();
             let shut_out = start_fillers(file, known_address.clone());
             tokio::select! {
-                Err(error) = retune_controller::serve(listener, security, known_address, controllers, store, check_notes) => {
+                Err(error) = retune_controller::serve(listener, security, known_address, controllers, store, (check_notes, find_flags)) => {
                     Err(error).into_diagnostic()
                 }
                 Ok(why) = shut_out => Err(why),

@@ -35,7 +35,7 @@ pub struct Gateway {
     #[arg(long, value_name = "IP:PORT")]
     listen: SocketAddr,
     /// If another process has that port, start all the same, and listen from the moment when it is free
-    // Replaces a gateway on its own port with a gap of about a millisecond. Off because a port that is taken is more often
+    // Replaces a gateway on its own port without the gap of its whole start. Off because a port that is taken is more often
     // a slip. Turn it on for an upgrade. See journal/bugs/B425-a-gap-between-two-gateways.md.
     #[arg(long)]
     await_port: bool,
@@ -124,8 +124,7 @@ pub struct Gateway {
     #[arg(long)]
     inherit_antennas: bool,
     /// Let the cluster move the slice to a standby that has this option too, when the active gateway stays late
-    // Takes a slice off a machine that is short of processor time. Off because a slice with a dead antenna looks late by
-    // --wait, and would be moved to and fro every few seconds, and because no gain has been measured for gateways.
+    // Takes a slice off a machine that is short of processor time. Off because no gain has been measured for gateways.
     // Turn it on where gateways share their machines with other work. See journal/moving-a-slice.md.
     #[arg(long)]
     placed: bool,

@@ -32,7 +32,9 @@ impl FlagPair {
         let released = frame_tokens(&self.graph, input, view.marks.first_frame).start;
         let mut rows = self.within(rows.start.max(released)..rows.end, coming);
         let fills = self.flags.overlapping(&view).flat_map(|it| view.sources[it].fills.ranges());
-        for fill in Vec::from_iter(fills).into_iter().chain([u64::MAX..u64::MAX]) {
+        let mut skipped = Vec::from_iter(fills.chain(self.given_up_rows(&view)));
+        skipped.sort_by_key(|it| it.start);
+        for fill in skipped.into_iter().chain([u64::MAX..u64::MAX]) {
             let mut first = rows.start;
             if first < fill.start.min(rows.end) {
                 let (retriever, region) =

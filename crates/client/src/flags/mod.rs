@@ -17,6 +17,7 @@ use std::sync::Arc;
 
 use retune_formats::FlagGrid;
 use retune_graph::{Graph, Rectangle};
+use retune_protocol::frames::{frame_of, frame_tokens};
 use retune_protocol::view::View;
 use retune_protocol::{BlockFlags, FlagRow};
 
@@ -42,6 +43,25 @@ fn flags_input(graph: &Graph, view: &View, samples: &SliceId) -> Option<usize> {
     })
 }
 
+/// For the controller, which gives these up with the samples. See [`retune_protocol::controller::FindFlags`].
+pub fn find_flags(graph: &Graph, view: &View, source: usize, frames: Range<u64>) -> Vec<(usize, Range<u64>)> {
+    let samples = SliceId { input: view.sources[source].input, range: view.sources[source].range.clone() };
+    let pair =
+        flags_input(graph, view, &samples).and_then(|it| Some((it, FlagGrid::of(graph, samples.input, it)?)));
+    let [start, end] = [frames.start, frames.end].map(|it| frame_tokens(graph, samples.input, it).start);
+    let Some((input, grid)) = pair.filter(|_| start < end) else { return Vec::new() };
+    let [first, last] = [start, end - 1].map(|token| frame_of(graph, input, token / grid.stretch()));
+    covering(&grid, &samples, input).overlapping(view).map(|source| (source, first..last + 1)).collect()
+}
+
+/// The slice of the input `flags` that stands for any of these samples.
+fn covering(grid: &FlagGrid, samples: &SliceId, flags: usize) -> SliceId {
+    SliceId {
+        input: flags,
+        range: Rectangle::of(grid.flags(), &grid.covering(&samples.range.slice(grid.token()))),
+    }
+}
+
 /// A slice of samples, and the slice of flags that stands for it.
 #[derive(Clone)]
 pub(crate) struct FlagPair {
@@ -56,8 +76,7 @@ impl FlagPair {
     /// It is `None` unless the input `flags` can stand for these samples.
     pub fn new(client: &Client, graph: &Arc<Graph>, samples: SliceId, flags: usize) -> Option<FlagPair> {
         let grid = FlagGrid::of(graph, samples.input, flags)?;
-        let range = Rectangle::of(grid.flags(), &grid.covering(&samples.range.slice(grid.token())));
-        let flags = SliceId { input: flags, range };
+        let flags = covering(&grid, &samples, flags);
         Some(FlagPair { client: client.clone(), graph: graph.clone(), samples, flags, grid })
     }
 
@@ -109,6 +128,22 @@ impl FlagPair {
     pub fn filled_rows(&self, view: &View) -> Vec<Range<u64>> {
         let fills = self.samples.source(view).into_iter().flat_map(|it| view.sources[it].fills.ranges());
         fills.map(|it| it.start / self.stretch()..it.end.div_ceil(self.stretch())).collect()
+    }
+
+    /// The rows of the frames in which the samples or the flags have been given up, by their starts.
+    pub fn given_up_rows(&self, view: &View) -> Vec<Range<u64>> {
+        let sources =
+            Vec::from_iter(self.samples.source(view).into_iter().chain(self.flags.overlapping(view)));
+        let lost = view
+            .losses
+            .given_up
+            .iter()
+            .flat_map(|it| it.blocks.stretches())
+            .filter(|it| sources.contains(&it.0));
+        let first_row = |frame| frame_tokens(&self.graph, self.flags.input, frame).start;
+        let mut rows = Vec::from_iter(lost.map(|(_, frames)| first_row(frames.start)..first_row(frames.end)));
+        rows.sort_by_key(|it| it.start);
+        rows
     }
 
     /// What the block of some `tokens` is to say of them, given the `rows` from that of the first token on. Tokens beyond

@@ -52,7 +52,7 @@ use self::offer::Offer;
 pub use self::options::GatewayOptions;
 use self::options::settings;
 use self::placement::Placement;
-use self::post::{Inlets, Post, is_deposed, is_handed_over, is_unanswered};
+use self::post::{Inlets, Post, is_deposed, is_handed_over};
 use self::reporter::Reporter;
 use self::salvager::{SalvageOptions, Salvager};
 pub use self::shared::Monitor;
@@ -62,6 +62,9 @@ pub use self::subnet::Subnet;
 use self::verdict_store::VerdictStore;
 use crate::record::{Senders, check_packing};
 use crate::{Client, Error, Result};
+
+/// A gateway whose takeover was refused asks again no sooner.
+const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// What a gateway is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -241,6 +244,14 @@ async fn choose_role(post: &mut Post, reporter: &Reporter) -> Result<(Role, Opti
             }
             // Another gateway is starting too. The pause lets one of the two win.
             Err(error) if is_deposed(&error) => sleep(SILENCE_TIMEOUT.mul_f64(rand::random())).await,
+            // It listens meanwhile, and goes on trying.
+            Err(error @ Error::Failed(_)) if error.will_pass() => {
+                tracing::warn!(%error, "cannot take the slice for now");
+                return Ok((
+                    Role::Standby { first: progress.map_or(0, |it| it.acknowledged) / stretch * stretch },
+                    None,
+                ));
+            }
             Err(error) => return Err(error),
         }
     }
@@ -254,6 +265,7 @@ async fn follow_phases(
     mut inlets: Option<Inlets>,
     mut changed: impl FnMut(Role),
 ) -> Result<()> {
+    let mut refusal = None;
     loop {
         let term = async {
             let phase = shared.until(|machine| Some(machine.phase()).filter(|it| *it != Phase::Standby));
@@ -278,9 +290,15 @@ async fn follow_phases(
         };
         match term.await {
             Err(error) if is_handed_over(&error) => shared.change(|machine, _| machine.handle_relieved()),
-            // The controller may be back long before the buffer is full.
-            Err(error) if is_deposed(&error) || is_unanswered(&error) => {
-                shared.change(|machine, _| machine.handle_deposed())
+            // The controller, or lost input, may be back long before the buffer is full.
+            Err(error) if error.will_pass() => {
+                shared.change(|machine, _| machine.handle_deposed());
+                if !is_deposed(&error) {
+                    if refusal.replace(error.to_string()) != refusal {
+                        tracing::warn!(%error, "cannot take the slice over for now");
+                    }
+                    sleep(RETRY_DELAY).await;
+                }
             }
             outcome => return outcome,
         }

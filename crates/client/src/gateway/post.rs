@@ -170,10 +170,16 @@ impl Post {
             .expect("the coverage has checked them")
     }
 
-    /// Only zeros that stood in for an absent gateway may have run ahead of the samples, and no gap may be called real.
+    /// Only zeros that stood in for an absent gateway, and input that has been given up, may have run ahead of the samples.
+    /// No gap may be called real.
     async fn check_found_flags(&self, pair: &FlagPair, samples: &Source, flags: &FlagSink) -> Result<()> {
         let filled = flags.source.filled().last().map_or(0, |filled| filled.end);
-        if flags.source.reach() > samples.reach().div_ceil(pair.stretch()).max(filled) {
+        let known = samples.reach().div_ceil(pair.stretch()).max(filled);
+        // The two sources report apart, so what is given up of each may end elsewhere.
+        let lost = pair.given_up_rows(&flags.source.view());
+        let known =
+            lost.into_iter().fold(known, |end, rows| if rows.contains(&end) { rows.end } else { end });
+        if flags.source.reach() > known {
             return Err(Error::Invalid(format!(
                 "`{}` has flags for samples that were never fed",
                 self.names[1]

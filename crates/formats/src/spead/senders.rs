@@ -176,6 +176,12 @@ impl Senders {
     /// Takes another gateway's verdict. If that has missed a part of descriptors that fit here, this one overrules it.
     pub fn learn(&mut self, now: Duration, verdict: &Verdict) {
         let address = verdict.sender();
+        if self.verdicts.is_refused_later(verdict)
+            && let Some(sender) = self.table.get_mut(&address)
+        {
+            // The change that this gateway has heard of had been announced before, so its earlier samples are in doubt.
+            sender.was_checked = false;
+        }
         self.verdicts.learn(now, verdict);
         let described =
             self.table.get(&address).filter(|it| !it.is_faulty()).and_then(|it| it.last_described);

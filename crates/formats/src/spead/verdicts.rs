@@ -14,6 +14,8 @@ use super::Arrival;
 use super::descriptor::{Description, Fault};
 
 const MAX_ANTENNAS: usize = 256;
+/// Between two gateways' times of one packet. If it is more, the only cost is that open samples are salvaged.
+const MAX_SKEW_MICROS: u64 = 50_000;
 
 /// The last that is known of a sender whose descriptors have contradicted the input.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -183,6 +185,13 @@ impl Verdicts {
         let senders = due.iter().map(|(sender, _)| *sender).collect();
         due.into_iter().for_each(|(_, (told_at, verdict))| self.adopt(told_at, verdict));
         senders
+    }
+
+    /// Whether another gateway's refusal is so much older than ours that the two cannot have heard the same packet.
+    pub fn is_refused_later(&self, verdict: &Verdict) -> bool {
+        let ours = self.table.get(&verdict.sender).map(|it| &it.verdict).filter(|it| it.fault.is_some());
+        verdict.fault.is_some()
+            && ours.is_some_and(|it| it.version > verdict.version.saturating_add(MAX_SKEW_MICROS))
     }
 
     fn is_newer(&self, verdict: &Verdict) -> bool {

@@ -226,6 +226,19 @@ fn joining_keeps_apart_two_heaps_of_one_number_that_overlap_or_have_a_pause_betw
     assert!(found.exact_heaps() == 0.5 && found.salvage.contains(&new[1]));
 }
 
+/// A sender restarts, and counts its heaps again. The end of its last old heap and the start of its first new one are lost.
+#[test]
+fn the_halves_of_two_heaps_of_one_number_are_the_packets_of_a_sound_heap() {
+    let [old, new] = [0, 9].map(|it| Heap::new(5, it * HEAP, 0));
+    let mixed = [old.packets(64, false).remove(0), new.packets(64, false).remove(1)];
+    let mut sound = old;
+    let own = &mut sound.items.iter_mut().find(|it| it.0 == SAMPLES).unwrap().1;
+    own[64..].copy_from_slice(&samples(9 * HEAP, 0)[64..]);
+    assert_eq!(sound.packets(64, false), mixed, "a receiver could tell them apart");
+    // So by default the second half is salvaged.
+    assert_eq!(decode(options(), mixed).exact_heaps(), 0.5);
+}
+
 #[test]
 fn a_heap_with_none_of_the_expected_items_is_refused_and_one_that_only_controls_the_stream_is_not() {
     let engine =

@@ -39,7 +39,7 @@ impl Gateway {
 
     /// Whether it has a whole stretch of any antenna that it has not released.
     pub fn holds_samples(&self) -> bool {
-        self.window.has_real_samples(0)
+        self.window.has_real_samples(0) || self.intake.is_holding_first_votes()
     }
 
     /// Whether packets beyond its frames can only be salvaged.

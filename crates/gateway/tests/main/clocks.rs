@@ -48,6 +48,18 @@ fn a_restarted_gateway_has_the_set_clock_although_most_antennas_are_dead() {
 }
 
 #[test]
+fn so_has_one_that_starts_after_an_election_if_another_gateway_has_run_on() {
+    let mut world = World::new(Setup::of(&[1, 1, 3]));
+    world.run(SECOND).silence(2..5, FOR_EVER);
+    world.run(SECOND).kill(0);
+    world.elect_leader();
+    world.digitisers[0].error = -SECOND / 2;
+    world.run(SECOND).start_gateway(0);
+    assert!(world.run(3 * SECOND).processes[2].gateway.is_clock_set());
+    assert_eq!(world.finish().believed_wrongly(), []);
+}
+
+#[test]
 fn a_delay_of_the_whole_array_costs_only_the_packets_that_it_loses() {
     let mut world = four_antennas(false);
     world.drops = |_, samples| (4 * SECOND + 2 * WAIT..4 * SECOND + 2 * WAIT + HEAP).contains(&samples.taken);

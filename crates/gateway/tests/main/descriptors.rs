@@ -151,6 +151,18 @@ fn no_seed_breaks_an_invariant_when_senders_change_their_layout() {
 }
 
 #[test]
+fn a_gateway_that_hears_a_change_only_when_it_is_repeated_takes_back_what_came_since_the_first() {
+    let (mut first, mut second) = (Gate::new(false), Gate::new(false));
+    assert!(second.admits(0, 0, Some(true)));
+    first.admits(0, SECOND, Some(false));
+    assert!(second.admits(0, SECOND + 1, None));
+    second.admits(0, 2 * SECOND, Some(false));
+    assert!(!second.0.may_have_misread(address(0), 0));
+    second.0.handle_verdicts(time(2 * SECOND), &first.verdicts());
+    assert!(second.0.may_have_misread(address(0), 0));
+}
+
+#[test]
 fn control_the_record_alone_lets_a_successor_misread_them() {
     assert!((0..100).any(|seed| run(seed, false).broken.contains_key("nothing misread")));
 }

@@ -91,8 +91,7 @@ fn neither_half_is_believed_if_they_have_never_agreed() {
         world.run(4 * SECOND);
         let oracle = world.finish();
         assert!(oracle.broken.is_empty(), "{:?}", oracle.broken);
-        // The first votes take a moment.
-        assert!(oracle.believed_wrongly().iter().all(|it| it.taken < behind + WAIT), "{widths:?} {error}");
+        assert_eq!(oracle.believed_wrongly(), [], "{widths:?} {error}");
         assert!(
             (0..4).all(|it| stored_since(&oracle, it, mended + SECOND) >= 2 * SECOND),
             "{widths:?} {error}"
@@ -110,10 +109,8 @@ fn a_gateway_that_starts_after_a_delay_does_not_believe_the_half_that_lags() {
             world.elect_leader();
         }
         world.start_gateway(0);
-        let started = world.around.now;
         world.run(5 * SECOND);
-        let wrong = world.finish().believed_wrongly();
-        assert!(wrong.iter().all(|it| (started..started + WAIT).contains(&it.taken)), "{wrong:?}");
+        assert_eq!(world.finish().believed_wrongly(), []);
     }
 }
 

@@ -15,11 +15,12 @@ use crate::digitiser::*;
 const LENGTH: Tick = 768;
 const SPANS: [Tick; 7] = [1, 3, 8, WAIT - 1, WAIT + 1, 3 * WAIT, 10 * WAIT];
 
-struct Sky {
-    antennas: usize,
-    heap: Tick,
+pub struct Sky {
+    pub antennas: usize,
+    pub heap: Tick,
+    pub has_rate: bool,
     /// In the order of arrival. Each has that time, and for how long it was held up on purpose.
-    packets: Vec<(Tick, Samples, Tick)>,
+    pub packets: Vec<(Tick, Samples, Tick)>,
 }
 
 impl Sky {
@@ -58,11 +59,11 @@ impl Sky {
             }
         }
         packets.sort_by_key(|it| it.0);
-        Sky { antennas, heap, packets }
+        Sky { antennas, heap, has_rate: true, packets }
     }
 
     /// What the stream has, and what a dump may add.
-    fn receive(&self) -> [HashSet<Samples>; 2] {
+    pub fn receive(&self) -> [HashSet<Samples>; 2] {
         let settings = Settings {
             tiling: crate::layout::plain(0..self.antennas, 1, SAMPLE_BYTES),
             alignment: PACKET_SAMPLES,
@@ -70,7 +71,7 @@ impl Sky {
             stretch: PACKET_SAMPLES,
             frame: PACKET_SAMPLES,
             origin: 0,
-            sample_rate: Some(position(SECOND) as f64),
+            sample_rate: self.has_rate.then_some(position(SECOND) as f64),
             wait: time(WAIT),
             longest_gap: 1 << 20,
             buffer_bytes: 1 << 24,
@@ -81,7 +82,7 @@ impl Sky {
         let (mut gateway, mut packets) = (Gateway::new(settings, 0), self.packets.iter().peekable());
         let (mut stream, mut dump, mut cases) = (HashSet::new(), HashSet::new(), HashMap::<_, Vec<_>>::new());
         gateway.handle_opened(time(0), 0, 0);
-        for now in 0..LENGTH + 4 * SECOND {
+        for now in 0..self.packets.last().map_or(0, |it| it.0).max(LENGTH) + 4 * SECOND {
             while let Some((_, samples, _)) = packets.next_if(|it| it.0 == now) {
                 let (offset, bytes) = (samples.label % self.heap, samples.encode());
                 let piece = Piece {
@@ -152,4 +153,48 @@ fn no_timely_packet_of_a_right_clock_is_lost_and_no_wrong_one_on_a_prompt_path_i
     println!("Packets that were owed, that were plainly wrong, and that a dump added: {counts:?}");
     assert!(failures.is_empty(), "{} failures: {failures:?}", failures.len());
     assert!(!counts.contains(&0));
+}
+
+impl Sky {
+    /// `route` gives the label and the arrival of what an antenna has taken at some time, unless that is lost.
+    pub fn staged(
+        antennas: usize,
+        heap: Tick,
+        length: Tick,
+        route: impl Fn(usize, Tick) -> Option<[Tick; 2]>,
+    ) -> Sky {
+        let taken = (0..length).flat_map(|it| (0..antennas).map(move |antenna| (antenna, it)));
+        let mut packets = Vec::from_iter(taken.filter_map(|(antenna, taken)| {
+            let [label, arrival] = route(antenna, taken)?;
+            Some((arrival, Samples { antenna, label, taken }, 0))
+        }));
+        packets.sort_by_key(|it| (it.0, it.1.antenna, it.1.label));
+        Sky { antennas, heap, has_rate: true, packets }
+    }
+}
+
+#[test]
+fn a_clock_that_is_one_heap_ahead_is_not_believed_although_its_bursts_are_slow() {
+    // Each heap leaves when it is complete, at twice the rate at which it was sampled.
+    let heap = 2 * SECOND;
+    let sky = Sky::staged(3, heap, 5 * heap, |antenna, taken| {
+        let error = if antenna == 0 && taken >= 2 * heap { heap } else { 0 };
+        let arrival =
+            if antenna == 0 && error > 0 { (taken / heap + 1) * heap + taken % heap / 2 } else { taken };
+        Some([taken + error, arrival + 1])
+    });
+    let [stream, dump] = sky.receive();
+    assert_eq!(stream.iter().chain(&dump).filter(|it| it.label != it.taken).count(), 0);
+    assert_eq!(stream.iter().filter(|it| it.antenna > 0).count() as Tick, 2 * 5 * heap);
+}
+
+#[test]
+fn zeros_wait_for_heaps_of_over_four_seconds_once_their_length_is_known() {
+    // Antenna 0 sends each packet as it is sampled, and the others each heap when it is complete.
+    let heap = 6 * SECOND;
+    let sky = Sky::staged(3, heap, 4 * heap, |antenna, taken| {
+        Some([taken, if antenna == 0 { taken + 1 } else { (taken / heap + 1) * heap }])
+    });
+    let [stream, _] = sky.receive();
+    assert_eq!(stream.iter().filter(|it| it.label >= heap).count() as Tick, 3 * 3 * heap);
 }

@@ -16,5 +16,7 @@ mod scripted;
 mod slice;
 mod staged;
 mod stops;
+mod true_clock;
+mod twins;
 mod world;
 mod wraps;

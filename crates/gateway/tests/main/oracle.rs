@@ -6,6 +6,7 @@ use retune_gateway::{Cause, Salvaged};
 
 use crate::digitiser::{STRETCH, Samples, Tick, WAIT};
 use crate::evidence::Evidence;
+use crate::true_clock::TrueClock;
 
 /// An antenna and a position.
 pub type Place = (usize, Tick);
@@ -28,6 +29,7 @@ pub struct Oracle {
     pub was_half_ahead: bool,
     /// A gateway knows the clock only to within two round trips: that of the votes, and its own.
     pub longest_round_trip: Tick,
+    pub clock: TrueClock,
     pub stream: HashMap<Place, Samples>,
     pub salvage: HashMap<Samples, Cause>,
     pub heard: HashSet<Samples>,

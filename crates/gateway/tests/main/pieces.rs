@@ -212,6 +212,7 @@ fn misread_samples_are_salvaged_unless_they_have_been_sent_on() {
     for (heap, antenna) in (0..6).map(|it| (it / 3, 4 + 2 * (it % 3))) {
         gateway.handle_piece(piece(ORIGIN + 12 * heap, antenna, 0, &[1; HEAP_BYTES])).unwrap();
     }
+    gateway.handle_time(Duration::ZERO);
     assert_eq!(gateway.poll_closed(0..u64::MAX).unwrap().positions, 0..16);
     gateway.handle_misread(1);
     let salvaged = gateway.poll_salvage().unwrap();

@@ -11,8 +11,9 @@ use retune_gateway::{
 
 use crate::descriptors::Gate;
 use crate::digitiser::*;
-use crate::oracle::Place;
+use crate::oracle::{Oracle, Place};
 use crate::slice::Slice;
+use crate::true_clock::{Said, Told};
 use crate::world::{Setup, Surroundings};
 
 /// The most packets that a socket holds, and the most that are read in one tick.
@@ -29,8 +30,8 @@ pub enum LinkMessage {
 }
 
 enum Call {
-    Asking(Report),
-    Answering(Reply, Option<Progress>),
+    Asking(Report, Said),
+    Answering(Reply, Option<Progress>, Told),
 }
 
 /// Samples on their way to the nodes.
@@ -170,7 +171,8 @@ impl Process {
         }
         self.call_controller(is_report_due, slice, around);
         self.read_link(slice, around);
-        around.oracle.is_misled |= around.oracle.was_half_ahead && self.gateway.is_clock_disputed();
+        let may_dispute = around.oracle.was_half_ahead && !around.oracle.clock.has_seen_agreement(self.id);
+        around.oracle.is_misled |= may_dispute && self.gateway.is_clock_disputed();
         self.write_salvage(around);
         self.feed(slice, around);
         if !reads_first {
@@ -210,8 +212,9 @@ impl Process {
                 }
                 Packet::Samples(samples) => {
                     around.oracle.hear(samples, around.setup.behind + arrival, self.gateway.is_clock_set());
-                    let evidence = around.oracle.evidence.entry(self.id).or_default();
                     let clock = self.gateway.clock_reading(time(arrival));
+                    Process::check_clock(self.id, samples, arrival, clock, around);
+                    let evidence = around.oracle.evidence.entry(self.id).or_default();
                     let heap = samples.label - samples.label.rem_euclid(around.setup.layout.heap());
                     evidence.note_packet((samples, heap), arrival, clock, around.setup.rate_factor);
                     if self.source.is_none()
@@ -250,27 +253,54 @@ impl Process {
             }
         }
         self.gateway.handle_time(time(self.socket.front().map_or(around.now, |unread| unread.0)));
+        if self.socket.is_empty() && self.gateway.is_listening() {
+            let Oracle { clock, truth, longest_round_trip, .. } = &mut around.oracle;
+            clock.count(self.id, *truth, *longest_round_trip);
+        }
+    }
+
+    /// Demands that the gateway's `clock` is no lower than the votes allow, before that can excuse a packet.
+    fn check_clock(
+        id: usize,
+        samples: Samples,
+        arrival: Tick,
+        clock: Option<[u64; 2]>,
+        around: &mut Surroundings,
+    ) {
+        let (oracle, arrival) = (&mut around.oracle, around.setup.behind + arrival);
+        let lead = clock.map(|[least, _]| ticks(least) - arrival);
+        let is_true = around.setup.rate_factor > 1.001 || oracle.clock.allows(id, lead);
+        oracle.demand("a true clock", is_true, (id, lead));
+        let voter = samples.antenna / oracle.lanes_per_antenna;
+        oracle.clock.hear(id, voter, samples, arrival, oracle.truth, oracle.longest_round_trip);
     }
 
     fn call_controller(&mut self, is_due: bool, slice: &Slice, around: &mut Surroundings) {
         let now = around.now;
         if is_due && self.call.is_none() {
             let arrives_at = now + around.dice.random_range(0..=around.call_delay);
-            self.call = Some((now, arrives_at, Call::Asking(self.gateway.report(time(now)))));
+            self.call = Some((
+                now,
+                arrives_at,
+                Call::Asking(self.gateway.report(time(now)), around.oracle.clock.report(self.id)),
+            ));
         }
         while let Some((asked_at, _, call)) = self.call.take_if(|it| it.1 <= now) {
             around.oracle.longest_round_trip = around.oracle.longest_round_trip.max(now - asked_at);
             match (call, &mut around.controller) {
-                (Call::Asking(_), None) => {}
-                (Call::Asking(report), Some((clock, started_at))) => {
+                (Call::Asking(..), None) => {}
+                (Call::Asking(report, said), Some((clock, started_at))) => {
                     // Each leader has a time of its own.
                     let reply =
                         clock.exchange(time(now + 7 * *started_at), &[], &report, position(around.ingested));
-                    let answer = Call::Answering(reply, slice.progress(now, now >= around.full_until));
+                    let Oracle { clock, truth, longest_round_trip, .. } = &mut around.oracle;
+                    let told = clock.answer(*started_at, said, *truth, *longest_round_trip);
+                    let answer = Call::Answering(reply, slice.progress(now, now >= around.full_until), told);
                     self.call =
                         Some((asked_at, now + around.dice.random_range(0..=around.call_delay), answer));
                 }
-                (Call::Answering(reply, progress), _) => {
+                (Call::Answering(reply, progress, told), _) => {
+                    around.oracle.clock.tell(self.id, told, around.oracle.longest_round_trip);
                     if now - asked_at > WAIT {
                         around.oracle.count("a reply took longer than the wait");
                     }

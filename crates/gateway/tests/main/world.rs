@@ -13,6 +13,7 @@ use crate::layout::Layout;
 use crate::oracle::Oracle;
 use crate::process::Process;
 use crate::slice::Slice;
+use crate::true_clock::TrueClock;
 
 /// What stays the same throughout a run.
 #[derive(Clone, Debug)]
@@ -101,8 +102,10 @@ impl World {
             oracle.antennas += width;
             Slice { antennas: oracle.antennas - width..oracle.antennas, ..Slice::default() }
         });
+        let slices = slices.collect();
+        oracle.clock = TrueClock::new(oracle.antennas / oracle.lanes_per_antenna);
         let mut world = World {
-            slices: slices.collect(),
+            slices,
             digitisers: vec![Digitiser::default(); oracle.antennas],
             around: Surroundings {
                 now: 0,

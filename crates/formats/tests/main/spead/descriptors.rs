@@ -153,6 +153,28 @@ fn a_sender_whose_first_descriptors_came_in_part_is_refused_until_they_come_agai
 }
 
 #[test]
+fn descriptors_that_came_in_part_bind_other_decoders_unless_one_has_heard_them_whole() {
+    let (packets, second) =
+        (described(Heap::empty(1), SAMPLES, RIGHT).packets(64, false), Duration::from_secs(1));
+    let [mut partial, mut deaf, mut whole] = [1, 0, packets.len()].map(|count| {
+        let (mut decoder, found) = (Decoder::new(options()), &mut Found::default());
+        packets[..count].iter().for_each(|it| decoder.handle_datagram(arrival(1, 0), it, found));
+        decoder.handle_time(second / 4, found);
+        decoder
+    });
+    let is_used = |decoder: &mut Decoder, verdicts: &[_]| {
+        let mut found = Found::default();
+        decoder.handle_verdicts(second / 2, verdicts);
+        decoder.handle_time(second, &mut found);
+        decoder.handle_datagram(arrival(1, 1000), &Heap::new(2, 0, 0).whole(), &mut found);
+        found.exact_heaps() > 0.0
+    };
+    let refusal = partial.verdicts();
+    assert_eq!([&mut partial, &mut deaf, &mut whole].map(|it| is_used(it, &refusal)), [false, false, true]);
+    assert_eq!([&mut partial, &mut deaf].map(|it| is_used(it, &whole.verdicts())), [true, true]);
+}
+
+#[test]
 fn samples_before_the_descriptors_are_used_only_if_the_layout_is_stated() {
     // Whether the layout is stated, and whether the descriptors fit. Then the heaps that are used and set aside.
     let cases =

@@ -7,13 +7,14 @@
 //! are read, its source is [fenced](crate::controller::end_checks) first, and it meets the amendment when it opens again.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use retune_graph::{Graph, Position};
 
 use crate::controller::ingest::Ingest;
 use crate::controller::observed::Observed;
 use crate::model::block::SourceId;
-use crate::model::view::GuestEntry;
+use crate::model::view::{Blocks, GuestEntry, View};
 use crate::wire::request::RequestError;
 
 /// A slice of an input. Only clients know the form of its note.
@@ -30,15 +31,30 @@ pub struct NotedSlice<'a> {
 pub type CheckNotes =
     fn(running: &Graph, amended: &Graph, Position, &[NotedSlice]) -> Result<BTreeSet<SourceId>, String>;
 
-pub struct SourceNotes(pub CheckNotes);
+/// The sources that have the flags for some frames of a source's samples, each with its own frames that hold those.
+pub type FindFlags = fn(&Graph, &View, SourceId, Range<u64>) -> Vec<(SourceId, Range<u64>)>;
+
+pub struct SourceNotes(pub CheckNotes, pub FindFlags);
 
 impl Default for SourceNotes {
     fn default() -> SourceNotes {
-        SourceNotes(|_, _, _, _| Ok(BTreeSet::new()))
+        SourceNotes(|_, _, _, _| Ok(BTreeSet::new()), |_, _, _, _| Vec::new())
     }
 }
 
 impl SourceNotes {
+    /// Blocks that are being given up, and those of their flags, which would otherwise call zeros real.
+    pub fn with_flags(&self, seen: Observed, blocks: &Blocks) -> Blocks {
+        let (graph, view) = (&seen.running().graph, seen.view());
+        // The snapshot may have taken in any earlier frame.
+        let first = blocks.span().start.min(view.marks.floor.0.div_ceil(graph.frame));
+        let stretches = blocks.stretches().flat_map(|(source, frames)| self.1(graph, view, source, frames));
+        let flags = stretches.flat_map(|(source, frames)| frames.map(move |frame| (source, frame)));
+        let is_new =
+            |&(source, frame): &(SourceId, u64)| frame >= first && !view.losses.is_given_up(source, frame);
+        blocks.blocks().chain(flags.filter(is_new)).collect()
+    }
+
     /// `joined` has the guest, but not yet the ends of what it replaces.
     pub fn check_guest(
         &self,

@@ -152,6 +152,8 @@ impl Controller {
     /// Returns false if the view has no room for the loss. If it has none for all the blocks, the earliest go first, and
     /// sources go on waiting.
     fn give_up_lost_input(&mut self, Sacrifice { loss, nodes, ends }: Sacrifice, why: &str) -> bool {
+        let loss =
+            loss.map(|it| Loss { blocks: self.source_notes.with_flags(self.observed(), &it.blocks), ..it });
         let fitted = loss.clone().and_then(|loss| self.fitted(loss));
         if fitted == loss && !nodes.is_empty() {
             self.pass_over(&nodes);
