@@ -92,7 +92,11 @@ def test_a_source_waits_for_a_host_that_acknowledged_input_alone(bed, others):
     kill(bed, *b)
     await_state(bed, "down", *b)
     cluster.feed("x", TOKENS[:FIRST])
-    await_all_clear(bed)
+    require(
+        eventually(lambda: not any(it["in_doubt"] or it["stale"] for it in bed.nodes().values()), 20),
+        "no doubt",
+    )
+    assert eventually(lambda: (cluster.status()["single_copies"] > 0) == (others == "dead"), 20)
     kill(bed, *a)
     restart(bed, *b)
     await_state(bed, "down", *a)

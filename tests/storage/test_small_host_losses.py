@@ -6,7 +6,7 @@ import time
 import pytest
 from durability_kit import await_all_clear, await_state, join, kill, restart, start
 from small_host_kit import FRAME, LANES, PROGRAM
-from testbed import Call, Reader, noise, require
+from testbed import Call, Reader, eventually, noise, require
 
 import retune
 
@@ -94,6 +94,23 @@ def test_a_small_third_host_serves_only_while_the_second_does(bed, hosts):
     assert "room on host `c`" in str(bed.cluster.status()["waiting_for"])
     restart(bed, *second)
     await_state(bed, "up", "third", *second)
+
+
+def test_copies_that_are_left_on_one_host_count_as_single_and_the_small_host_keeps_its_own(bed):
+    cluster = start(bed, "aaabb", disk="64MiB")
+    (bed.folder / "delay.toml").write_text(PROGRAM)
+    join(bed, "third", "c", disk="16MiB")
+    cluster.submit(retune.Program.load(bed.folder / "delay.toml"), tune=False)
+    cluster.feed("x", noise(30 * FRAME, LANES))
+    await_all_clear(bed)
+    had = bed.nodes()["third"]["blocks"]
+    require(had, "the small host to get input")
+    kill(bed, "n3", "n4")
+    await_state(bed, "drained", "third")
+    assert all(bed.run("forget", name).returncode == 0 for name in ("n3", "n4"))
+    assert not eventually(
+        lambda: bed.nodes()["third"]["blocks"] < had or cluster.status()["single_copies"] < 30, 6
+    )
 
 
 def test_a_small_third_host_that_was_there_at_the_submit_outlives_the_second(bed):

@@ -5,7 +5,7 @@ use retune_compiler::NodeId;
 use super::Controller;
 use super::ingest::disks::reachable_limit;
 use super::membership::doubts::{is_all_input_freed, last_holders};
-use super::membership::hosts::unverified_nodes;
+use super::membership::hosts::{has_lost_its_second_host, unverified_nodes};
 use super::membership::leaving::scarce;
 use super::progress::tables::earliest_update;
 use super::waiting::{MAX_MENTIONED, delay_of, waiting_for};
@@ -56,6 +56,13 @@ impl Controller {
             && let Some(node) = nodes.iter_mut().find(|node| node.name == view.roster.name(last))
         {
             node.single_copies = node.single_copies.max(node.blocks);
+        }
+        if has_lost_its_second_host(&view.roster) {
+            // Each block is on two of these nodes.
+            let serving = nodes
+                .iter_mut()
+                .filter(|it| view.roster.find(&it.name).is_some_and(|it| view.roster.serves(it)));
+            serving.for_each(|node| node.single_copies = node.single_copies.max(node.blocks.div_ceil(2)));
         }
         let figures = run.map(|run| self.run_status(run));
         Status {

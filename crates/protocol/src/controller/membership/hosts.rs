@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use retune_compiler::NodeId;
 
 use crate::controller::observed::Observed;
-use crate::model::view::{Roster, Separation};
+use crate::model::view::{Member, Roster, Separation, Standing, State};
 use crate::wire::report::NodeReport;
 
 /// The nodes whose separation is to change now, each with its new one.
@@ -99,4 +99,15 @@ impl<'a> Host<'a> {
     fn all_report(&self, condition: impl Fn(&NodeReport) -> bool) -> bool {
         self.alive().all(|node| self.seen.report(node).is_some_and(&condition))
     }
+}
+
+/// Whether one host alone serves, although nobody has taken the others out of service.
+pub fn has_lost_its_second_host(roster: &Roster) -> bool {
+    let mut serving = roster.alive().filter(|&node| roster.serves(node));
+    let Some(first) = serving.next() else { return false };
+    let is_missed = |it: &Member| {
+        it.awaits_room() || (it.standing == Standing::Member && it.state == State::Down && !it.was_drained)
+    };
+    serving.all(|node| roster.share_a_host(first, node))
+        && roster.iter().any(|(node, it)| is_missed(it) && !roster.share_a_host(first, node))
 }

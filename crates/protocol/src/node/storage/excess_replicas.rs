@@ -154,7 +154,9 @@ impl ExcessReplicas {
             else {
                 break;
             };
-            if block_index.latest(key).is_none() {
+            // All that serve are then on one other host, so this copy is the only one that would outlive that.
+            let awaits_room = agent.view().roster[receipt.holder.node].awaits_room();
+            if awaits_room || block_index.latest(key).is_none() {
                 self.forget(key);
                 continue;
             }
