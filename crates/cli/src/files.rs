@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use miette::{IntoDiagnostic, Result, bail};
+use retune_formats::history::GuestRecord;
 use retune_formats::npy::Writer;
 use retune_formats::overwrite::{Lock, remove_provenance};
 use retune_formats::{Contents, Error, FlagGrid, Reader, Stated};
@@ -38,7 +39,7 @@ pub struct FileArgs {
     history: Option<PathBuf>,
     /// Replay this replacement or guest of the history; the input files begin where it did
     #[arg(long, value_name = "NAME", requires = "history")]
-    guest: Option<String>,
+    pub guest: Option<String>,
     /// Overwrite an output's file even if it is not what `run` or `reference` left there
     // Saves removing a file by hand; nothing was timed. Off because the file may be a cluster's output, which
     // cannot be made again. Turn it on when the old file is not wanted, or its hidden record was lost. See
@@ -52,6 +53,8 @@ pub struct Files {
     pub inputs: Vec<Reader>,
     pub outputs: Vec<Option<Output>>,
     pub tables: Vec<Vec<TableVersion>>,
+    /// The one that is replayed.
+    pub guest: Option<GuestRecord>,
 }
 
 impl FileArgs {
@@ -60,7 +63,8 @@ impl FileArgs {
         let replay = self.history.clone().map(|folder| Replay::open(folder, self.guest.as_deref(), loaded));
         let replay = replay.transpose()?;
         let graph = &loaded.graph;
-        let mut files = Files { inputs: vec![], outputs: vec![], tables: vec![] };
+        let guest = replay.as_ref().and_then(|it| it.guest.clone());
+        let mut files = Files { inputs: vec![], outputs: vec![], tables: vec![], guest };
         let (inputs, outputs) = (
             paths(&self.inputs, &graph.inputs, "input")?,
             paths(&self.outputs, graph.outputs.kept(), "output")?,

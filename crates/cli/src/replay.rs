@@ -14,7 +14,7 @@ pub struct Replay {
     folder: Folder,
     history: History,
     /// `None` for the submitted program.
-    guest: Option<GuestRecord>,
+    pub guest: Option<GuestRecord>,
 }
 
 impl Replay {

@@ -164,7 +164,13 @@ fn guests(graph: &Graph, view: &View) -> Vec<GuestRecord> {
         let joined = graph.guests.iter().find(|it| it.id == entry.id && it.first.table < it.end.table)?;
         let mut origins = (joined.first.stage..joined.end.stage).map(|stage| graph.stages[stage].life.origin);
         let rates = Vec::from_iter(entry.taps.iter().filter_map(|tap| Some(graph[graph.tapped(tap)?].rate)));
+        let taps = entry.taps.iter().map(|name| {
+            let stream = graph.tapped(name)?;
+            let input = graph.inputs.iter().position(|it| it.stream == stream)?;
+            Some((graph.inputs[input].name.clone(), graph.input_before(input, entry.from)))
+        });
         Some(GuestRecord {
+            taps: taps.collect::<Option<_>>().unwrap_or_default(),
             id: format!("{:016x}", entry.id),
             name: entry.name.clone(),
             alias: None,

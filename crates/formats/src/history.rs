@@ -77,6 +77,9 @@ pub struct GuestRecord {
     /// For each input, how many tokens it had for each position, such as `1/8`. Earlier releases recorded none.
     #[serde(default)]
     pub rates: Vec<String>,
+    /// For each input, the run's input that it reads, and its first token there. Empty if it reads any other stream.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub taps: Vec<(String, u64)>,
 }
 
 impl GuestRecord {

@@ -21,7 +21,7 @@ pub struct Run {
 impl Run {
     pub fn run(self) -> Result<()> {
         let mut loaded = self.program.load()?;
-        let Files { inputs, mut outputs, tables } = self.files.open(&mut loaded)?;
+        let Files { inputs, mut outputs, tables, .. } = self.files.open(&mut loaded)?;
         let style = ProgressStyle::with_template("{wide_bar} {percent:>3}%, {eta} left").into_diagnostic()?;
         let progress = ProgressBar::no_length().with_style(style);
         let write =

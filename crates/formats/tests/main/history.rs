@@ -46,6 +46,7 @@ fn a_guest_keeps_its_versions_when_its_name_is_used_again() {
         history.versions.iter_mut().for_each(|it| (it.table, it.origin) = ("scan.gains".into(), id.into()));
         let (alias, program, defines, from, is_aligned) = Default::default();
         history.guests = vec![GuestRecord {
+            taps: Vec::new(),
             id: id.into(),
             name: "scan".into(),
             alias,

@@ -9,9 +9,10 @@
 //! - A token that was taken before a [resumption](crate::model::view::Resumption), and is made from input beyond it, is *void*.
 //!   So is one from state that was taken before a loss and is not withheld, which takes lost nodes that ran on unseen.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use retune_graph::{Graph, Name, Numbered, Read, Slice, StreamId, Writer};
+use retune_graph::{Graph, Name, Numbered, Read, Slice, StreamId, Stride, Writer};
 use serde::{Deserialize, Serialize};
 
 use crate::ViewVersion;
@@ -71,10 +72,9 @@ impl Touches {
 }
 
 fn reach_of(view: &View, run: &ResolvedRun, loss: &Loss, output: usize) -> Option<Reach> {
-    // A long stage that was rewritten keeps a running total, which has no memory of earlier firings.
-    let graph = if loss.restart.is_some() { &run.graph } else { run.graph.as_written() };
+    let graph = &run.graph;
     let stream = graph.outputs.get(output)?.stream;
-    Some(reach(graph, lost_names(view, run, graph, loss))[stream.0].clone())
+    Some(reach(graph, lost_names(view, run, loss))[stream.0].clone())
 }
 
 /// The versions of the newest resumption and loss that a reader has taken account of.
@@ -198,8 +198,9 @@ pub(crate) fn tokens_used(graph: &Graph, output: (StreamId, &Slice), end: u64, s
     used
 }
 
-/// The tokens that a loss has replaced by zeros, with their streams in `graph`.
-fn lost_names(view: &View, run: &ResolvedRun, graph: &Graph, loss: &Loss) -> Vec<(StreamId, Range<u64>)> {
+/// The tokens that a loss has replaced by zeros, with their streams.
+fn lost_names(view: &View, run: &ResolvedRun, loss: &Loss) -> Vec<(StreamId, Range<u64>)> {
+    let graph = &run.graph;
     let input = loss.blocks.stretches().map(|(source, frames)| {
         let entry = &view.sources[source];
         (graph.inputs[entry.input].stream, frames_name(&run.graph, entry, frames).tokens)
@@ -225,6 +226,10 @@ fn reach(graph: &Graph, replaced: Vec<(StreamId, Range<u64>)>) -> Numbered<Reach
             Writer::Input(_) | Writer::Stage(_) => streams[stream.0].direct.push(tokens),
         }
     }
+    // A long stage is rewritten into a running total, which begins anew after each token that its reader sees.
+    let reads = graph.stages.iter().flat_map(|stage| stage.all_reads());
+    let windows =
+        BTreeMap::from_iter(reads.filter(|it| it.stride == Stride::Last).map(|it| (it.stream, it.pop)));
     // Only a loop takes a second pass, and it passes on nothing but the first token that is touched.
     loop {
         let mut has_lowered = false;
@@ -239,7 +244,14 @@ fn reach(graph: &Graph, replaced: Vec<(StreamId, Range<u64>)>) -> Numbered<Reach
             }
             direct = merged(direct);
             first = stage.state.map_or(first, |state| first.min(streams[state.0].through_state));
-            if stage.state.is_some() || stage.on_loop.is_some() {
+            let window = stage
+                .writes
+                .iter()
+                .find_map(|it| windows.get(&it.stream))
+                .filter(|_| stage.on_loop.is_none());
+            if let Some(&window) = window {
+                direct.iter_mut().for_each(|it| it.end = it.end.div_ceil(window).saturating_mul(window));
+            } else if stage.state.is_some() || stage.on_loop.is_some() {
                 first = direct.drain(..).fold(first, |first, firings| first.min(firings.start));
             }
             for write in &stage.writes {
