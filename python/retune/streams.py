@@ -7,6 +7,7 @@ import math
 import threading
 import time
 import warnings
+import weakref
 from collections import deque
 from collections.abc import Callable
 from datetime import timedelta
@@ -27,6 +28,8 @@ STATUS_TIMEOUT = timedelta(seconds=0.5)
 
 PIECE_BYTES, MIN_PIECE_TOKENS = 1 << 19, 64
 """An array that is not contiguous is copied and sent in such pieces, which need little memory and stay in the cache."""
+PARTING_TIMEOUT = timedelta(seconds=2)
+"""How long a source that is dropped after its `with` block tries to tell the controller that it has sent no more."""
 
 
 class Source:
@@ -35,6 +38,8 @@ class Source:
     A `with` block flushes at its end, and tells the controller how far it got. Only `close` ends the stream.
     While one thread sends, others may read its properties and call `wait`.
     """
+
+    _parting: weakref.finalize[..., Source] | None = None
 
     def __init__(self, name: str, native: _native.Source, client: _native.Client) -> None:
         self._name, self._native, self._client = name, native, client
@@ -139,7 +144,11 @@ class Source:
         self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
     ) -> None:
         if kind is None:
-            self._finish(self._native.leave)
+            self._finish(self._native.checkpoint)
+            # To say so now would make it need a controller if it is used again.
+            if self._parting:
+                self._parting.detach()
+            self._parting = weakref.finalize(self, self._native.leave, self.position, PARTING_TIMEOUT)
 
 
 class Consumer:

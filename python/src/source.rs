@@ -192,11 +192,25 @@ impl Source {
         })
     }
 
-    fn leave(&self, py: Python<'_>) -> PyResult<()> {
+    fn checkpoint(&self, py: Python<'_>) -> PyResult<()> {
         wait(py, async {
             let mut frames = self.frames.lock().await;
             frames.hand_over().await?;
-            frames.source.leave().await
+            frames.source.checkpoint().await
+        })
+    }
+
+    /// Does nothing unless the source is at this position. It only spares a successor a wait, so it never fails.
+    fn leave(&self, py: Python<'_>, position: u64, timeout: Duration) -> PyResult<()> {
+        let leave = async {
+            let mut frames = self.frames.lock().await;
+            if frames.source.position() == position && frames.unsent_since.borrow().is_none() {
+                _ = frames.source.leave().await;
+            }
+        };
+        wait(py, async {
+            _ = tokio::time::timeout(timeout, leave).await;
+            Ok::<_, retune_client::Error>(())
         })
     }
 

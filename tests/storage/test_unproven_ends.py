@@ -9,6 +9,8 @@ import pytest
 from durability_kit import await_state, kill, restart, start
 from testbed import Call, eventually, noise, require
 
+import retune
+
 FRAME, LANES = 1024, 4
 REAL = noise(8 * FRAME, LANES)
 OTHER = np.concatenate([REAL, REAL]) + 1
@@ -102,3 +104,37 @@ def test_a_source_that_has_left_may_still_go_on(bed):
     source.send(REAL[100:])
     source.close()
     np.testing.assert_array_equal(cluster.read("out", subscription="late").all(), REAL)
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_a_reader_is_not_taken_for_that_of_another_output_whose_subscription_has_its_name(bed):
+    cluster, program = start(bed, 3), retune.Program(frame=FRAME)
+    x = program.input("x", f"f32[lane={LANES}]")
+    for name in "monitor", "out":
+        program.output(name, program.stage("scale", x, by=1.0))
+    cluster.submit(
+        program, tune=False, give_up_after=1, subscriptions=["default=monitor", "default=out", "late=out"]
+    )
+    cluster.read("monitor", lane=range(2))
+    early, halves = cluster.read("out"), (range(2), range(2, 4))
+    sources = [cluster.source("x", lane=it) for it in halves]
+    for tokens in REAL[:FRAME], REAL[FRAME:]:
+        for source, lanes in zip(sources, halves, strict=True):
+            source.send(tokens[:, lanes])
+            source.flush()
+        np.testing.assert_array_equal(take(early, source.position), tokens)
+        # Only once there has been output does everybody have the plan.
+        if source.position == FRAME:
+            kill(bed, "controller")
+    del sources, source
+    replace_every_disk(bed)
+
+    def feed_others(lanes):
+        source = cluster.source("x", lane=lanes)
+        source.send(OTHER[source.position :, lanes])
+        source.close()
+
+    assert all(it.ends_within(30) and not it.error for it in [Call(feed_others, lanes) for lanes in halves])
+    assert not cluster.read("out", subscription="late").all()[: len(REAL)].any()
+    early.all()
+    assert not early.void

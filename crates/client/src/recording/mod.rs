@@ -16,7 +16,7 @@ use retune_formats::overwrite::Lock;
 use retune_formats::spead::Packetizer;
 use retune_formats::{Labels, Observation, Source, has_extension};
 use retune_protocol::status::Filled;
-use retune_protocol::{Delivery, Touch, ViewVersion, Void};
+use retune_protocol::{Delivery, Heard, Touch, ViewVersion, Void};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout_at};
 
@@ -159,7 +159,7 @@ impl Recording {
             fingerprint: None,
             synced: None,
             filled: Vec::new(),
-            heard: None,
+            heard: Some(Heard::default()),
             lost: RecordedLosses::default(),
         };
 
@@ -178,8 +178,8 @@ impl Recording {
                 let tokens = target.resume_point(&locks, found.first, found.synced.as_ref())?;
                 options.from = Some(found.first + tokens);
                 check_subscription(client, path, &found, number, &options)?;
-                let earlier = (found.first, found.heard.unwrap_or_default());
-                let consumer = client.consumer_continuing(output, options, Some(earlier)).await?;
+                let earlier = found.heard.map(|heard| (found.first, heard));
+                let consumer = client.consumer_continuing(output, options, earlier).await?;
                 (consumer, target.resume(&locks, &found, tokens)?, found)
             }
             _ => {

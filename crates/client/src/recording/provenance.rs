@@ -38,7 +38,7 @@ pub(super) struct Provenance {
     /// The input of the run that is zeros, because its source was absent.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub filled: Vec<Filled>,
-    /// How far the void tokens in `lost` are up to date.
+    /// How far the void tokens in `lost` are up to date. Earlier releases do not say, so none of their tokens is declared void.
     pub heard: Option<Heard>,
     /// The tokens that lost input has touched, and that input.
     #[serde(default, skip_serializing_if = "RecordedLosses::is_empty")]

@@ -125,7 +125,11 @@ pub fn known_tokens(seen: Observed, source: SourceId) -> u64 {
         return acknowledged;
     }
     let used = seen.connected_consumers().filter_map(|(reader, stream)| {
-        let subscription = seen.view().subscriptions.iter().find(|it| it.name == reader.subscription)?;
+        let subscription = seen
+            .view()
+            .subscriptions
+            .iter()
+            .find(|it| (&it.name, it.output) == (&reader.subscription, reader.output))?;
         let used = |end| tokens_used(&run.graph, (stream, &subscription.slice), end, entry);
         // One that began beyond a gap says nothing of that gap.
         (used(reader.start) <= acknowledged).then(|| used(reader.delivered))
