@@ -54,6 +54,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [One content for ever](one-content-for-ever.md): how a restarted source is kept from contradicting what was acknowledged.
 - [The census](census.md): each missing thing has its own time, and giving up concerns input and never a node.
 - [A run outlives lost input](lost-input.md): zeros inside and withheld tokens outside, so that no name gets a second value.
+- [The bound](the-bound.md), written but not in force: no token gets a second value, whatever is lost.
 - [Unproven ends](unproven-ends.md): what a successor may write when its source was lost with two disks, and why some outputs can only be declared void.
 - [Forgotten nodes](forgotten-nodes.md): why forgetting a node does not let a source write without it, and what the waiver risks.
 - [Going on without a whole host](lost-hosts.md): a committed rule demands two hosts, so a restarted source can do without one.

@@ -14,6 +14,9 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A701](A701-carry-ignores-a-mend.md) | A scan that was queued with `--carry` ignores the gains that are then set for a mend |  | [test_guests_tables.py](../../checks/finds/guests/test_guests_tables.py) | No fix was tried |
 | [A702](A702-a-handover-before-the-first-update.md) | `remove` hands over to a guest with default gains if that has a version for a later position |  | [test_guests_tables.py](../../checks/finds/guests/test_guests_tables.py) | No fix was tried |
 | [A703](A703-a-removed-scan-passes-its-table-on.md) | A queued scan that `remove` empties has passed its gains on |  | [test_guests_tables.py](../../checks/finds/guests/test_guests_tables.py) | No fix was tried |
+| [A400](A400-state-on-an-island.md) | State on nodes that are cut off gives a token a second value | readers are told | [test_storage_state_on_an_island.py](../../checks/finds/storage/test_storage_state_on_an_island.py) | [The bound](../the-bound.md) is written, but not in force |
+| [A401](A401-old-disks-are-written-over.md) | After two disks come back old, a successor overwrites tokens that have been read | readers are told | [test_storage_successor_overwrites.py](../../checks/finds/storage/test_storage_successor_overwrites.py) | [The bound](../the-bound.md) is written, but not in force |
+| [A601](A601-one-drive-of-several.md) | Two nodes that each lose one of several drives let a successor overwrite tokens that have been read | readers are told | [test_storage_successor_overwrites.py](../../checks/finds/storage/test_storage_successor_overwrites.py) | [The bound](../the-bound.md) is written, but not in force |
 | [A407](A407-a-wrong-dm-or-a-false-burst.md) | The search gives wrong numbers beside a gliding gain, or beyond its longest sweep |  | [test_bursts_at_the_edges.py](../../checks/finds/bursts/test_bursts_at_the_edges.py) | No fix was tried |
 | [B420](B420-one-frame-costs-a-backlog.md) | Behind a backlog, one lost frame costs the output of state for all of it |  | [test_storage_withheld_backlog.py](../../checks/finds/storage/test_storage_withheld_backlog.py) | No fix was tried |
 | [B426](B426-bursts-that-are-not-searched.md) | The search misses bursts at the end of a stream, and beside a gain that surges |  | [test_bursts_at_the_edges.py](../../checks/finds/bursts/test_bursts_at_the_edges.py) | No fix was tried |
@@ -127,6 +130,13 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B451](B451-open-frame-restored-once.md) | A source restored its open frame only once | with its test | [test_giving_up.py](../../tests/storage/test_giving_up.py) | One short block for each such source when a node fails |
 | [B421](B421-manual-said-to-discard.md) | The manual said that only `stop --discard-unread` goes on after two lost disks | with its test | none | None |
 | [F468](F468-a-command-returns-before-it-shows.md) | `fill` and `give-up` returned before the status showed what they did | with its test | [test_giving_up.py](../../tests/storage/test_giving_up.py) | None |
+| [B452](B452-long-sums-beside-a-guest.md) | Once a run had had a guest, one lost frame cost a backlog of long sums | with its test | [test_losses_beside_guests.py](../../tests/storage/test_losses_beside_guests.py) | None |
+| [A465](A465-the-reference-of-a-replacement.md) | `reference --losses` gave other bits for a replacement | with its test | [test_losses_beside_guests.py](../../tests/storage/test_losses_beside_guests.py) | A guest that has no tables, or reads another stream than an input, cannot be replayed with its losses |
+| [B449](B449-one-host-was-called-safe.md) | Copies on one host were called safe | with its test | [test_small_host_losses.py](../../tests/storage/test_small_host_losses.py) | The alert fires until the other hosts are back, drained or forgotten |
+| [A600](A600-a-reader-of-another-output.md) | A reader's tokens were followed back through another output's slice | with its test | [test_unproven_ends.py](../../tests/storage/test_unproven_ends.py) | None |
+| [A641](A641-void-after-an-upgrade.md) | After the upgrade, a recording that had passed a loss had its later tokens declared void | with its test | [test_stored_events.py](../../tests/upgrades/test_stored_events.py) | None |
+| [C602](C602-a-parted-source-stays-busy.md) | A Python source that had left its `with` block inside a frame was never filled | with its test | [test_after_a_with_block.py](../../tests/ingest/test_after_a_with_block.py) | None |
+| [C628](C628-a-source-after-its-with-block.md) | A Python source took no input after its `with` block while no controller led | with its test | [test_after_a_with_block.py](../../tests/ingest/test_after_a_with_block.py) | Dropping it can take 2 s while no controller answers |
 | [A261](A261-unheard-acknowledgements-are-written-over.md) | A successor wrote over acknowledged tokens that the leader never heard of | with its test | [lost.rs](../../crates/sim/tests/main/lost.rs) | Protocol. After two lost disks, a dead source's successor waits for `give-up` |
 | [A262](A262-given-up-frames-lengthen-a-stream.md) | Frames that were given up could lengthen a stream | with its test | [lost.rs](../../crates/sim/tests/main/lost.rs) | None |
 | [D432](D432-a-group-took-anybody.md) | A gateway on a multicast group took anybody's packets | with its test | [test_gateway_port.py](../../tests/gateway/test_gateway_port.py) | An option |
