@@ -3,12 +3,13 @@
 use super::Source;
 use crate::Packing;
 use crate::failure::Failure;
+use crate::wire::request::Resending;
 use crate::wire::supply::{Order, OrderId, Sending, Takeover};
 
 impl Source {
-    /// Makes it wait for [`Source::assign`].
+    /// Makes it wait for [`Source::assign`]. All suppliers send the same bytes for a token.
     pub fn standing_by(self) -> Source {
-        Source { is_standby: true, ..self.resuming() }
+        Source { is_standby: true, ..self.resuming() }.with_claim(Resending::Repeats)
     }
 
     /// Whether it has dialled every node.

@@ -11,3 +11,4 @@ mod membership;
 mod plans;
 mod progress;
 mod requests;
+mod unsure;
