@@ -40,7 +40,7 @@ or after the erasure, so every block would need a stamp. A new name achieves the
 ## What remains
 
 Under the flag, or when both disks are destroyed, tokens whose acknowledgement never reached the controller can be written again.
-Closing that would put a third party on the path of every acknowledgement. [The bound](the-bound.md) has since closed it without one.
+Closing that would put a third party on the path of every acknowledgement. Their readers are now [asked or told](unproven-ends.md).
 
 ## Tests
 

@@ -1,7 +1,5 @@
 # Unproven ends
 
-**Superseded by [the bound](the-bound.md)** before it was released.
-
 2027-01-10. When a source is lost together with two disks, its successor waits until the input is given up. What a connected reader has had is then withheld from everybody.
 Any other reader is told which of its tokens are void. Nothing is guessed.
 

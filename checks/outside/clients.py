@@ -29,11 +29,6 @@ def patiently(opening):
             )
         except retune.Unreachable:
             pass
-        except retune.ClusterError as error:
-            # The operator gives input up whenever the stream stands still.
-            if "may have been read before" not in str(error):
-                raise
-            time.sleep(0.5)
 
 
 def source(index):
@@ -140,6 +135,7 @@ def reader(output, best_effort=False):
         )
     )
     log("reading", position=opened.position, asked=start, missed=list(opened.missed), best_effort=best_effort)
+    notice = None
     while True:
         while name == "trailing" and board["due"] - board[slot] < settings["trail"] * settings["rate"] * model.FRAME:
             time.sleep(0.02)
@@ -149,6 +145,8 @@ def reader(output, best_effort=False):
         except retune.Evicted as error:
             tokens = None
             log("evicted", output=output, position=error.position)
+        if opened.may_differ_from is not None and notice != (notice := (opened.may_differ_from, [*opened.void])):
+            log("told", may_differ_from=opened.may_differ_from, void=opened.void)
         if tokens is None:
             return log("ended", output=output, position=opened.position, missed=opened.missed[told:])
         first, rows = opened.position - len(tokens), np.arange(len(tokens))

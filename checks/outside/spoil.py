@@ -164,13 +164,18 @@ BEAM_SPOILS = {
 } | {what: SPOILS[what] for what in ("a gap", "a repeat", "a wrong guest", "a stall in a switch")}
 
 
-def withhold_nothing(events):
+def tell_nobody(events):
+    events[:] = [e for e in events if e.kind != "told"]
+
+
+def list_no_resumption(events):
     for e in events:
-        if e.kind == "got":
-            e.withheld = []
+        if e.kind == "order" and e.verb == "status" and e.ok and (status := json.loads(e.said))["run"]:
+            e.said = json.dumps(status | {"run": status["run"] | {"resumed": []}})
 
 
-SUCCESSOR_SPOILS = {"nothing is withheld": (403, withhold_nothing)}
+# These need a record that counts void tokens.
+SUCCESSOR_SPOILS = {"no reader is told": (402, tell_nobody), "no resumption is listed": (26, list_no_resumption)}
 BY_SCENE = {"successors": (SuccessorJudge, SUCCESSOR_SPOILS), "calm": (Judge, SPOILS), "calm_beams": (BeamJudge, BEAM_SPOILS), "salvage": (ChainJudge, CHAIN_SPOILS)}
 
 

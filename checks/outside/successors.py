@@ -125,20 +125,42 @@ def strike(t: Trial, how: str, away: contextlib.ExitStack, is_last: bool) -> Non
 
 
 class SuccessorJudge(Judge):
-    """The last samples that a position has had are its content, and no reader may have had others."""
+    """The last samples that a position has had are its content. A reader that has had others must be told so."""
 
     def checks(self) -> list:
         return [self.bits, self.length, self.processes]
 
+    def is_void(self, got: SimpleNamespace, tokens: np.ndarray) -> np.ndarray:
+        """Whether its reader was later told so, or the reader's next life was told where such tokens begin."""
+        is_told = np.zeros(len(tokens), bool)
+        died = next(
+            (e.time for e in self.events["reading"] if e.name == got.name and e.time > got.time), np.inf
+        )
+        for e in self.events["told"]:
+            if e.name == got.name and got.time < e.time < died:
+                is_told |= np.any(
+                    [(it.start <= tokens) & (tokens < it.stop) for it in [range(0), *e.void]], 0
+                )
+            elif e.name == got.name and died < e.time:
+                is_told |= tokens >= e.may_differ_from
+        return is_told
+
     def owners(self, size: int, is_lost: np.ndarray) -> np.ndarray:
         """The life whose token stands at each position, or 0 where nothing shows that. Later lives have higher numbers."""
         owners = np.zeros((size, 2), np.uint32)
+        resumed = [it["from"] for _, status in self.statuses for it in status["run"]["resumed"]]
         for e in self.events["opened"]:
             acks = [it.position for it in self.events["acked"] if (it.source, it.life) == (e.source, e.life)]
             mine = np.s_[e.position : max(acks, default=0), e.source]
             replaced = e.position + np.flatnonzero((owners[mine] != 0) & ~is_lost[mine])
-            # Beyond the bound they were acknowledged, but never read.
             if len(replaced):
+                own = [it["tokens"] for it in resumed if bool(it["range"][0]) == e.source]
+                old = owners[replaced[0], e.source]
+                began = min(it.position for it in self.events["opened"] if it.life == old)
+                is_listed = any(min(began + 1, e.position) <= it <= replaced[0] for it in own)
+                self.rule(
+                    [26, 402], is_listed, f"acknowledged tokens were replaced unseen, from {replaced[0]}", e
+                )
                 self.counts["tokens replaced"] = self.counts.get("tokens replaced", 0) + len(replaced)
             owners[mine] = np.where(is_lost[mine], owners[mine], e.life)
         for e in self.events["got"]:
@@ -184,24 +206,29 @@ class SuccessorJudge(Judge):
             is_marked = e.through_state_from is not None and e.first >= e.through_state_from
             values, known = (marked, is_known) if is_marked else real[e.output]
             judged = ~is_withheld(e) & known[tokens]
-            wrong = tokens[judged & (data != values[tokens]).any(1)]
+            differs = tokens[judged & (data != values[tokens]).any(1)]
+            wrong = differs[~self.is_void(e, differs)] if len(differs) else differs
             story = (
-                f"{e.name} got {len(wrong)} tokens from {wrong[:1]} that have other values"
+                f"{e.name} got {len(wrong)} tokens from {wrong[:1]} that are neither right nor declared void"
             )
             self.rule([2, 26, 402, 403], not len(wrong), story, e)
-            what = f"{e.output} compared"
-            self.counts[what] = self.counts.get(what, 0) + int(judged.sum())
+            for what, count in (
+                (f"{e.output} compared", int(judged.sum())),
+                (f"{e.output} void", len(differs)),
+            ):
+                self.counts[what] = self.counts.get(what, 0) + count
         self.counts |= {"losses": len(losses), "lost blocks": int(lost[-1][:: model.FRAME].sum())}
 
     def length(self) -> None:
-        """The stream ends where a source closed it, and each source has sent that much or had it given up."""
+        """The stream ends where a source closed it, and each source has sent that much. Any token beyond is void."""
         closed = {e.source: e.position for e in self.events["closing"]}
-        opened = {e.source: e.position for e in self.events["opened"]}
-        sent = min(max(opened[it], *(e.end for e in self.events["sent"] if e.source == it)) for it in (0, 1))
+        sent = min(max(e.end for e in self.events["sent"] if e.source == it) for it in (0, 1))
         for e in self.events["ended"]:
             end = min(closed.values()) // (per_token := 1 if e.output == "who" else model.OVER)
             self.rule([404], end <= sent // per_token, f"the stream ends at {end}, beyond what was sent", e)
-            self.rule([29, 404], e.position >= end, f"{e.name} ended at {e.position} in place of {end}", e)
+            last = [it for it in self.events["got"] if it.name == e.name][-1]
+            is_right = e.position >= end and self.is_void(last, np.arange(end, e.position)).all()
+            self.rule([29, 404], is_right, f"{e.name} ended at {e.position} in place of {end}", e)
 
 
 def lives_in(got: SimpleNamespace) -> np.ndarray:

@@ -172,18 +172,14 @@ class Cluster:
         """
         return self._client.remove(name, self._position(at), discard_unread, _listed(next), _listed(drop))
 
-    def source(
-        self, input: str, part: range | None = None, *, host: str | None = None, repeats: bool = False, **axes: range
-    ) -> Source:
+    def source(self, input: str, part: range | None = None, *, host: str | None = None, **axes: range) -> Source:
         """Opens an input, or a `part` of its token's first axis. That ends any earlier source of it.
 
         `axes` choose a part of any axes by name, as in `pol=range(1), channel=range(256, 512)`.
         A node on this machine keeps the first copy of each block. If it was given a `--host`, pass that as `host`.
-        `repeats` says that each token gets the samples that earlier sources gave it. Without that, it is refused if the last
-        one was running in a power cut, or when two disks were lost.
         """
         ends = None if part is None else _ends(part)
-        return Source(input, self._client.source(input, ends, _ranges(axes), host, repeats), self._client)
+        return Source(input, self._client.source(input, ends, _ranges(axes), host), self._client)
 
     def supply(
         self,

@@ -172,6 +172,10 @@ class Consumer:
         """The tokens so far that have no values because input was lost. They are given as zeros. You may clear it."""
         self.through_state_from: int | None = None
         """The first token that came from state which had taken in zeros for lost input. All later ones do too."""
+        self.void: list[range] = []
+        """The tokens that it gave, and whose samples were then lost and may have been replaced by a new source's."""
+        self.may_differ_from: int | None = None
+        """The first token of which an earlier reader may have had such a value."""
         self.token = token_of(native.token())
         """What it gives."""
 
@@ -202,6 +206,7 @@ class Consumer:
             if isinstance(error, StageFault | Evicted) and self._native.is_at_end():
                 self._native.commit()
             raise
+        self._note_void()
         missed = [range(self._fetched, first)] if self._fetched < first else []
         ready = [] if data is None else [(first, as_stream(data, self.token))]
         is_withheld, is_through_state = self._native.touch()
@@ -219,6 +224,13 @@ class Consumer:
         if data is None:
             self._native.commit()
         return data is not None
+
+    def _note_void(self) -> None:
+        if news := self._native.take_void():
+            warning, first, start, end = news
+            self.void += [range(start, end)] if start < end else []
+            self.may_differ_from = first if self.may_differ_from is None else min(first, self.may_differ_from)
+            warnings.warn(warning, stacklevel=4)
 
     # `allow_empty` spares a script the error for a stream that it has read already. There is nothing to
     # measure. Off because an empty array would look like a success. Turn it on in a script that is run again

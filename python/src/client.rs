@@ -149,9 +149,8 @@ impl Client {
         range: Option<(usize, usize)>,
         ranges: Ranges,
         host: Option<String>,
-        repeats: bool,
     ) -> PyResult<Source> {
-        let options = SourceOptions { host, repeats, ..part_options(range, ranges) };
+        let options = SourceOptions { host, ..part_options(range, ranges) };
         wait(py, self.0.source(input, options)).map(Source::new)
     }
 

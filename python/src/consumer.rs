@@ -48,6 +48,12 @@ impl Consumer {
         (touch == Some(Touch::Withheld), touch == Some(Touch::ThroughState))
     }
 
+    /// Once for each time that a source goes on after a loss: the warning, the first token that may have had another
+    /// value, and the ends of the void ones that were given out.
+    fn take_void(&mut self) -> Option<(String, u64, u64, u64)> {
+        self.consumer.take_void().map(|void| (void.describe(), void.from, void.taken.start, void.taken.end))
+    }
+
     fn is_at_end(&self) -> bool {
         self.consumer.is_at_end()
     }

@@ -200,7 +200,7 @@ impl Source {
         })
     }
 
-    /// Does nothing unless the source is at this position. It only spares a successor a refusal, so it never fails.
+    /// Does nothing unless the source is at this position. It only spares a successor a wait, so it never fails.
     fn leave(&self, py: Python<'_>, position: u64, timeout: Duration) -> PyResult<()> {
         let leave = async {
             let mut frames = self.frames.lock().await;

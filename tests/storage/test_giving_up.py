@@ -1,10 +1,12 @@
 """What is named as missing, when it is given up, and what becomes of the nodes that had it."""
 
+import shutil
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
-from durability_kit import await_all_clear, await_state, disk_fault, kill, reboot, restart, start
+from durability_kit import await_all_clear, await_state, disk_fault, kill, restart, start
 from testbed import Call, Reader, eventually, noise, require
 
 import retune
@@ -24,6 +26,18 @@ def begin(bed, nodes, **options):
     cluster.feed("x", TOKENS[:FED])
     await_all_clear(bed)
     return cluster
+
+
+def reboot(bed, *names):
+    """They lose the proof that their disks are current."""
+    for note in Path("/dev/shm").glob("retune-witnesses-*/*/note"):
+        try:
+            if any(bytes(bed._data / name) in note.read_bytes() for name in names):
+                shutil.rmtree(note.parent)
+        except FileNotFoundError:
+            pass  # It was another test's.
+    restart(bed, *names)
+    await_state(bed, "up", *names)
 
 
 def holders_of(bed, tokens):

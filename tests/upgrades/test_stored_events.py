@@ -37,6 +37,7 @@ def test_a_loss_costs_the_same_tokens_and_no_others(site, case):
         old, new = (losses_of(site, f"{it}/.{name}.npy.retune") for it in ("after", "out"))
         assert new["withheld"] == old["withheld"]
         assert new.get("through_state_from") == old.get("through_state_from")
+        assert "void" not in new
 
     # The first part had been read and summed before any of it was lost.
     samples, part = stored_losses.SAMPLES.copy(), stored_losses.PART

@@ -207,16 +207,16 @@ Bug {
     Bug {
         name: "believe a node that returns with blocks which a source has gone on without",
         breaks: "OneContent",
-        file: "controller/steps/unsure.rs",
-        sound: "overrules.then_some((source, incarnation))",
-        broken: "overrules.then_some((source, crate::Incarnation(incarnation.0.min(0))))",
+        file: "controller/steps/losses.rs",
+        sound: "ends.overruling.insert(resumption.source, incarnation);",
+        broken: "ends.overruling.insert(resumption.source, crate::Incarnation(incarnation.0.min(0)));",
     },
     Bug {
         name: "compute from a home's copy because it is local",
         breaks: "OneContent",
         file: "node/compute/serve.rs",
-        sound: "name(cx.agent.resolved.final_bytes(me, held.item))",
-        broken: "name(if cx.is_home_of(key) { held.item.label.len } else { cx.agent.resolved.final_bytes(me, held.item) })",
+        sound: "name(cx.agent.resolved.final_bytes(held.item))",
+        broken: "name(if cx.is_home_of(key) { held.item.label.len } else { cx.agent.resolved.final_bytes(held.item) })",
     },
     Bug {
         name: "leave the repair of a home's copy to its worker",

@@ -30,7 +30,6 @@ const STATE_MACHINES: &[(&str, &[&str])] = &[
             "controller/steps/plans.rs",
             "controller/steps/progress.rs",
             "controller/steps/requests.rs",
-            "controller/steps/unsure.rs",
         ],
     ),
     ("Node", &["node/follow.rs", "node/load.rs", "node/mod.rs", "node/report.rs"]),

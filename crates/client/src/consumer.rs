@@ -6,7 +6,7 @@ use retune_graph::{Shape, Slice};
 use retune_protocol::request::Request;
 use retune_protocol::status::{Filled, LossStatus};
 use retune_protocol::view::RunId;
-use retune_protocol::{Consumer as StateMachine, Delivery, Failure, ViewVersion};
+use retune_protocol::{Consumer as StateMachine, Delivery, Failure, Heard, ViewVersion, Void};
 use retune_shell::build;
 
 use crate::driver::Driver;
@@ -53,6 +53,16 @@ pub struct Consumer {
 impl Client {
     /// Returns once the subscription is durable.
     pub async fn consumer(&self, output: &str, options: ConsumerOptions) -> Result<Consumer> {
+        self.consumer_continuing(output, options, None).await
+    }
+
+    /// See [`StateMachine::continuing`].
+    pub(crate) async fn consumer_continuing(
+        &self,
+        output: &str,
+        options: ConsumerOptions,
+        earlier: Option<(u64, Heard)>,
+    ) -> Result<Consumer> {
         let ConsumerOptions { subscription, slice, from, buffered_bytes, best_effort } = options;
         let (run, graph) = self.run().await?;
         let whole = find_output(&graph, output)?.1;
@@ -60,7 +70,8 @@ impl Client {
         let shape = whole.sliced(&slice);
         let machine =
             StateMachine::new(run, &subscription, output, slice, from, buffered_bytes, build, rand::random())
-                .with_best_effort(best_effort);
+                .with_best_effort(best_effort)
+                .continuing(earlier);
         let driver = Driver::start(&self.access, self.with_detours(machine));
         let position = driver.until_or_alone(self.patience, |consumer| Ok(sound(consumer)?.start())).await;
         let position =
@@ -126,6 +137,19 @@ impl Consumer {
             let is_news = std::mem::replace(known, resolved.view.losses.changed) != *known;
             (is_news && resolved.view.run_id() == Some(self.run)).then(|| resolved.losses())
         })
+    }
+
+    /// Says so once, if the run has gone on after a loss, and tokens that may have been read are void. Ask after each
+    /// [`Consumer::next`].
+    pub fn take_void(&mut self) -> Option<Void> {
+        self.take_news_of_losses()?.0
+    }
+
+    /// See [`StateMachine::take_void`].
+    pub(crate) fn take_news_of_losses(&mut self) -> Option<(Option<Void>, Heard)> {
+        self.driver
+            .look(StateMachine::has_news_of_losses)
+            .then(|| self.driver.act(StateMachine::take_void))?
     }
 
     /// The tokens that the last call of [`Consumer::next`] passed over, even if it failed.

@@ -68,7 +68,7 @@ pub use recording::{
 pub use retriever::{Retrieval, Retriever};
 pub use retune_net::ClusterFile;
 pub use retune_protocol::request::{NodeSelection, Switch, Target};
-pub use retune_protocol::{Delivery, Failure, Packing, Touch, status, view};
+pub use retune_protocol::{Delivery, Failure, Packing, Touch, Void, status, view};
 pub use samples::Samples;
 pub use source::{Source, SourceOptions};
 pub use stated::Statements;

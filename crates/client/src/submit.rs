@@ -81,12 +81,11 @@ impl Client {
         let subscriptions = held_outputs(&loaded.graph, &subscriptions)?;
 
         let id = RunId(rand::random());
-        let lead = (!fixed_tables).then_some(lead);
-        let lead_of_tables = lead.filter(|_| !tables.is_empty());
+        let lead = (!fixed_tables && !tables.is_empty()).then_some(lead);
         let stated = program.fill_timeouts().map_err(Box::new)?;
         let fill_after = stated.into_iter().map(|stated| fill_after.or(stated)).collect();
-        let run = Run { id, program, lead: lead_of_tables, hedging: true, keep, dealing, fill_after };
-        let submission = Submission { run, tables, subscriptions, first_plan, tune, give_up_after, lead };
+        let run = Run { id, program, lead, hedging: true, keep, dealing, fill_after };
+        let submission = Submission { run, tables, subscriptions, first_plan, tune, give_up_after };
         let stay_in_touch = async {
             loop {
                 // Whatever is wrong, the submission meets it too.

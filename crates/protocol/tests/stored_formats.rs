@@ -153,12 +153,8 @@ fn view() -> View {
             }],
         })),
         ends: section(json!({
-            "emptied": [309], "passed_over": [310], "overruling": {"311": 312}, "settled_until": 313,
-            "unsure": {"314": {
-                "since": 315, "until": 316, "inherited": 317, "is_lasting": true, "is_cut_off": false,
-                "waiver": "Awaited", "rejoin_at": 318,
-            }},
-            "forgone": [{"loss": 319, "source": 320, "tokens": [range(321, 322)], "until": 323}],
+            "emptied": [309], "passed_over": [316], "overruling": {"317": 318}, "unproven": {"310": {"since": 311, "waiver": "Awaited"}},
+            "resumptions": [{"version": 312, "source": 313, "from": 314, "limit": 315, "follows_a_loss": true}],
         })),
         tables: section(json!([{
             "update": 301, "table": 302, "hash": vec![200; 32], "chunk_hashes": [vec![201; 32]], "bytes": 303,
@@ -184,7 +180,6 @@ fn view() -> View {
             "horizon": 321, "live_frame": 322, "window": 323, "snapshot": [324], "saving": [325, [326]],
             "fault": fault(), "last_expulsion": 327, "last_forgotten": 328,
         })),
-        bound: section(json!({"lead": seconds(301), "frame": 302})),
         is_stopping: section(json!(true)),
         control_ledger: section(requests(321)),
         feed_ledger: section(requests(322)),

@@ -54,8 +54,7 @@ impl<'a> LossyInterpreter<'a> {
                 }
                 None => Interpreter::new(graph.as_written(), tables),
             };
-            // What a later loss touches before an earlier one's position is not touched by that, or else is withheld.
-            let end = losses[known..].iter().map(|next| next.from).min().map(|from| graph.steady_front(from));
+            let end = losses.get(known).map(|next| graph.steady_front(next.from));
             let ends = graph
                 .outputs
                 .iter()

@@ -42,7 +42,7 @@ const OF_RUN: &[Figure<RunStatus>] = &[
         |it| {
             it.missing.as_ref().map_or(0, |it| {
                 let stretches = it.input.iter().map(|it| it.tokens.len()).sum::<usize>();
-                stretches + it.unsure.len() + it.snapshot.iter().len() + it.tables.len()
+                stretches + it.unproven.len() + it.snapshot.iter().len() + it.tables.len()
             }) as f64
         },
     ),

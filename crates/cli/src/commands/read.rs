@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use miette::{IntoDiagnostic, Report, Result, miette};
 use retune_client::{
     ConsumerOptions, DEFAULT_SUBSCRIPTION, Error, Format, Recording, RecordingEvent, SpeadOptions, Touch,
-    Transport,
+    Transport, Void,
 };
 use retune_formats::beam_files::Kind;
 use retune_formats::spead::{DEFAULT_PACKET_BYTES, MIN_PACKET_BYTES};
@@ -131,7 +131,9 @@ impl Read {
                     RecordingEvent::Filled(filled) if bar.is_hidden() => note!("note: {filled}"),
                     RecordingEvent::Filled(filled) => bar.println(format!("note: {filled}")),
                     // This line is no log. It is part of the output, which without it would have a silent gap.
-                    RecordingEvent::Missed(ref tokens) | RecordingEvent::Touched(ref tokens, _) => {
+                    RecordingEvent::Missed(ref tokens)
+                    | RecordingEvent::Touched(ref tokens, _)
+                    | RecordingEvent::Void(Void { taken: ref tokens, .. }) => {
                         let line = gap_line(&event, tokens, &self.output);
                         let written = bar.suspend(|| {
                             // The bar is cleared through the queue, which this line must not overtake.
@@ -157,6 +159,7 @@ fn gap_line(event: &RecordingEvent, tokens: &Range<u64>, output: &str) -> String
             "tokens {}.. of `{output}` come from state that has taken in zeros for lost input\n",
             tokens.start
         ),
+        RecordingEvent::Void(void) => format!("in `{output}`, {}\n", void.describe()),
         _ => format!("missed tokens {tokens:?} of `{output}`\n"),
     }
 }

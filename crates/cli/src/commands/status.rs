@@ -122,6 +122,8 @@ fn summary(run: &RunStatus) -> Vec<String> {
     let older = run.losses.len().saturating_sub(MAX_LISTED_FILLS);
     lines.extend((older > 0).then(|| format!("input was lost {older} times before; --json lists that")));
     lines.extend(run.losses[older..].iter().map(ToString::to_string));
+    let resumed = run.resumed.iter().filter(|it| it.follows_a_loss);
+    lines.extend(resumed.rev().take(MAX_LISTED_FILLS).map(ToString::to_string));
     // What holds up output is among the things that are waited for.
     lines.extend(run.missing.iter().filter(|it| !it.holds_up_output).map(ToString::to_string));
     lines.extend(run.gateways.iter().flat_map(gateway_trouble));

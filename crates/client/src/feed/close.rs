@@ -18,9 +18,7 @@ const MAX_RETRIES: usize = 4;
 
 /// If this is interrupted, it can be run again.
 pub async fn close_input(client: &Client, input: &str, options: SourceOptions) -> Result<()> {
-    // It sends no samples, and only flags that are copies.
-    let (client, options) =
-        (client.for_run(client.run().await?.0), SourceOptions { repeats: true, ..options });
+    let client = client.for_run(client.run().await?.0);
     for _ in 0..MAX_RETRIES {
         match try_to_close(&client, input, options.clone()).await {
             Err(Error::Failed(Failure::Fenced)) => {}
@@ -44,7 +42,7 @@ async fn try_to_close(client: &Client, input: &str, options: SourceOptions) -> R
         }
     }
     let zeros_end = match slice.were_flags_filled {
-        true => end_fill(&slice.pair, &options, None).await?.map_or(0, |(_, end)| end),
+        true => end_fill(&slice.pair, &options).await?.map_or(0, |(_, end)| end),
         false => 0,
     };
     slice.close(&mut client.open_source(input, options, |it| it.with_earliest_rejoin(zeros_end)).await?).await
@@ -138,7 +136,7 @@ impl FlaggedSlice {
     }
 
     async fn open_flags(&self) -> Result<FlagSink> {
-        self.pair.open_flags(&self.options, None).await.map(FlagSink::new)
+        self.pair.open_flags(&self.options).await.map(FlagSink::new)
     }
 
     pub async fn close(&self, samples: &mut Source) -> Result<()> {

@@ -31,17 +31,13 @@ pub struct Flags {
 
 /// Opens the source of the flags if the samples are being filled, and gives the sample up to which the flags are zeros. The
 /// two fills go at their own pace, and no real sample may be stored under the flags of the faster.
-pub(super) async fn end_fill(
-    pair: &FlagPair,
-    options: &SourceOptions,
-    resumed_until: Option<u64>,
-) -> Result<Option<(Source, u64)>> {
+pub(super) async fn end_fill(pair: &FlagPair, options: &SourceOptions) -> Result<Option<(Source, u64)>> {
     let (FlagPair { client, samples, flags, grid, .. }, view) = (pair, pair.client.view());
     let Some(id) = flags.source(&view).and(samples.source(&view)).filter(|&it| view.sources[it].is_absent)
     else {
         return Ok(None);
     };
-    let source = pair.open_flags(options, resumed_until).await?;
+    let source = pair.open_flags(options).await?;
     let end = source.filled().last().map_or(0, |zeros| zeros.end * grid.stretch());
     let is_due = |it: &SourceEntry| it.is_absent && it.fills.ranges().last().map_or(0, |it| it.end) < end;
     let has_begun =

@@ -40,7 +40,6 @@ pub(crate) use self::survey::Survey;
 use self::survey::{check_overlap, check_strays};
 use crate::flags::FlagPair;
 use crate::record::{Record, check_packing};
-use crate::source::repeating;
 use crate::{Client, Error, Failure, Result, Samples, Source, SourceOptions, find_input};
 
 /// A source that has only just opened shows as connected once it has reported, which it does within this time.
@@ -110,7 +109,6 @@ impl Feed {
             Ok::<_, Error>((pair.ok_or_else(misfit)?, flags))
         };
         let flags = flags.map(pair).transpose()?;
-        let mut resumed_until;
         loop {
             let survey = Survey::of(&client, &graph, &slice, asks_nodes).await?;
             // If nothing is at work on the slices, opening them does no harm, and settles any doubt.
@@ -126,7 +124,6 @@ impl Feed {
                     .check(placement.tokens.end.max(known_extent), known_extent, &earlier.survey().await?)
                     .await?;
             }
-            resumed_until = placed.as_ref().ok().filter(|it| it.is_resumed).map(|it| it.tokens.end);
             let mut verdict = placed.map(|placement| placement.tokens.start);
             if let Some((pair, flags)) = &flags {
                 slice.check_flags(&pair.flags, &client.view(), &graph)?;
@@ -148,24 +145,16 @@ impl Feed {
         }
 
         let rejoined = match &flags {
-            Some((pair, _)) => end_fill(pair, &options, resumed_until).await?,
+            Some((pair, _)) => end_fill(pair, &options).await?,
             None => None,
         };
         let (rejoined, zeros_end) = rejoined.unzip();
-        let rejoin = |machine: StateMachine| {
-            repeating(machine, resumed_until).with_earliest_rejoin(zeros_end.unwrap_or(0))
-        };
+        let rejoin = |machine: StateMachine| machine.with_earliest_rejoin(zeros_end.unwrap_or(0));
         let mut source = client.open_source(input, options.clone(), rejoin).await?;
         source.check_as_flags(&client).await?;
         let held = Holdings::of(&source);
         let (extent, sent_before) = (held.extent, held.end_of_samples());
         let placement = place(placer, held).await.1?;
-        if resumed_until.is_some_and(|end| !placement.is_resumed || placement.tokens.end != end)
-            && source.has_unsure_tokens()
-        {
-            // Another source has come in between.
-            return Err(Failure::Fenced.into());
-        }
         check_strays(&source, &samples, &placement.tokens).await?;
         source.seek(placement.first_to_send)?;
         source.skip_released_before(placement.recorded_end);
@@ -178,7 +167,7 @@ impl Feed {
         if let Some(flags) = flags {
             let opened = match rejoined {
                 Some(opened) => opened,
-                None => flags.0.open_flags(&options, resumed_until).await?,
+                None => flags.0.open_flags(&options).await?,
             };
             record.flags = Some(opened.slice().input);
             flag_feed = Some(FlagFeed::begin(flags, opened, &placement.tokens, &source).await?);

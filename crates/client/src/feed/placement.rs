@@ -56,8 +56,6 @@ pub(super) struct Placement {
     pub first_to_send: u64,
     /// Up to this token, the log or the user says that they are what the stream has.
     pub recorded_end: u64,
-    /// Whether the slice's last source was sending the same samples.
-    pub is_resumed: bool,
     /// The log as it stands while they are being sent.
     pub log: FeedLog,
     /// Their scan, if it must agree with those of the other slices.
@@ -90,13 +88,10 @@ impl Placer {
             return Err(Error::gap(held.extent, at));
         }
         let (mut log, sent_before) = (held.log.clone(), held.end_of_samples());
-        let interrupted = if self.samples.is_file() { self.interrupted_start(held)? } else { None };
-        let interrupted = interrupted.filter(|&it| at.is_none_or(|at| at == it));
-        let is_resumed = interrupted.is_some() || !(self.samples.is_file() || log.has_unfinished());
         let start = if !self.samples.is_file() {
             log.abandon();
             0
-        } else if let Some(start) = interrupted {
+        } else if let Some(start) = self.interrupted_start(held)?.filter(|&it| at.is_none_or(|at| at == it)) {
             start
         } else {
             if self.position == FeedPosition::Append {
@@ -127,7 +122,7 @@ impl Placer {
         let unplaced_scan = log.scans().last().filter(|it| is_unplaced && it.tokens.end > start).cloned();
         let skips_released = matches!(self.position, FeedPosition::AtSkippingReleased(_));
         let recorded_end = if skips_released { u64::MAX } else { recorded_end };
-        let placement = Placement { tokens, first_to_send, recorded_end, is_resumed, log, unplaced_scan };
+        let placement = Placement { tokens, first_to_send, recorded_end, log, unplaced_scan };
         placement.check_beside(&held.neighbours)?;
         // Beyond sample 0, `--at` and `--again` are how the user puts files where their time does not.
         if start >= sent_before && (start == 0 || self.position == FeedPosition::Append) {

@@ -26,7 +26,6 @@ pub(crate) use self::own::OwnFlags;
 pub(crate) use self::sink::FlagSink;
 pub(crate) use self::stored::Unstated;
 use crate::record::{Record, SliceId};
-use crate::source::repeating;
 use crate::{Client, Result, Source, SourceOptions};
 
 /// The input that takes flags unless another is named.
@@ -112,12 +111,11 @@ impl FlagPair {
         &self.graph.inputs[slice.input].name
     }
 
-    /// Opens the source of the flags, given the options of the samples, and their end if they repeat an interrupted feed's.
-    pub async fn open_flags(&self, options: &SourceOptions, resumed_until: Option<u64>) -> Result<Source> {
+    /// Opens the source of the flags, given the options of the samples.
+    pub async fn open_flags(&self, options: &SourceOptions) -> Result<Source> {
         let options =
             SourceOptions { range: None, slice: self.options(&self.flags).slice, ..options.clone() };
-        let rows = resumed_until.map(|end| end / self.stretch());
-        self.client.unchecked_source(self.name(&self.flags), options, |it| repeating(it, rows)).await
+        self.client.unchecked_source(self.name(&self.flags), options).await
     }
 
     /// Those that open one of its two slices.

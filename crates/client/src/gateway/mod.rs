@@ -52,7 +52,7 @@ use self::offer::Offer;
 pub use self::options::GatewayOptions;
 use self::options::settings;
 use self::placement::Placement;
-use self::post::{Inlets, Post, is_deposed, is_handed_over, unsure_since};
+use self::post::{Inlets, Post, is_deposed, is_handed_over};
 use self::reporter::Reporter;
 use self::salvager::{SalvageOptions, Salvager};
 pub use self::shared::Monitor;
@@ -155,7 +155,6 @@ impl Gateway {
             host: options.host.clone(),
             verdict_store,
             offer,
-            refused: Default::default(),
         };
         let reporter = Reporter::new(&post, links.contact(), address);
 
@@ -238,15 +237,10 @@ async fn choose_role(post: &mut Post, reporter: &Reporter) -> Result<(Role, Opti
         if let Some(progress) = progress.filter(|it| has_predecessor && (it.is_live() || !is_alone)) {
             return Ok((Role::Standby { first: progress.acknowledged / stretch * stretch }, None));
         }
-        match post.open_inlets(None).await {
+        match post.open_inlets().await {
             Ok(inlets) => {
                 reporter.await_live(None).await?;
                 return Ok((inlets.role(0, stretch), Some(inlets)));
-            }
-            // It takes over once it has heard where the array is.
-            Err(error) if unsure_since(&error).is_some() => {
-                let first = progress.map_or(0, |it| it.acknowledged / stretch * stretch);
-                return Ok((Role::Standby { first }, None));
             }
             // Another gateway is starting too. The pause lets one of the two win.
             Err(error) if is_deposed(&error) => sleep(SILENCE_TIMEOUT.mul_f64(rand::random())).await,
@@ -283,7 +277,7 @@ async fn follow_phases(
             let inlets = match (inlets.take(), turn) {
                 (Some(inlets), _) => return post.serve(inlets, shared).await,
                 (None, Some(inlets)) => inlets,
-                (None, None) if phase == Phase::TakingOver => post.open_inlets(Some(shared)).await?,
+                (None, None) if phase == Phase::TakingOver => post.open_inlets().await?,
                 (None, None) => return Ok(()),
             };
             let role = post.activate(&inlets, shared);

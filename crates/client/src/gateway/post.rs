@@ -1,14 +1,11 @@
 //! The slice of the array that a gateway is responsible for, and the opening of its two sources.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use parking_lot::Mutex;
 use retune_formats::Packed;
 use retune_gateway::Settings;
 use retune_graph::Graph;
-use retune_protocol::ViewVersion;
-use retune_protocol::request::{ClockReading, RequestError, Resending};
 use tokio::time::{sleep, timeout};
 
 use super::Role;
@@ -46,8 +43,6 @@ pub(super) struct Post {
     pub verdict_store: Arc<VerdictStore>,
     pub meter: Arc<Meter>,
     pub offer: Offer,
-    /// When it was last refused for tokens that are unsure, and the version in which they became so.
-    pub refused: Mutex<Option<(Instant, ViewVersion)>>,
 }
 
 /// The sources of the two inputs.
@@ -108,35 +103,11 @@ impl Post {
         Ok(())
     }
 
-    /// Opens the source of the samples, or with 1 that of the flags.
-    ///
-    /// After a power cut, a predecessor may have sent tokens that no node has. They become zeros, as far as the array had
-    /// got by then. Until it listens, a gateway cannot know that, and is refused.
-    async fn open(&self, which: usize, shared: Option<&Shared>) -> Result<Source> {
-        loop {
-            let refused = *self.refused.lock();
-            let reading = refused.zip(shared).map(|((then, as_of), shared)| {
-                let position = shared.lock().machine.unsent_at(shared.now().saturating_sub(then.elapsed()));
-                ClockReading { token: position / [1, self.settings.stretch][which], as_of }
-            });
-            let (name, options) = (&self.names[which], self.options(which));
-            let outcome = self
-                .client
-                .unchecked_source(name, options, |it| it.with_claim(Resending::Clocked(reading)))
-                .await;
-            let Some(since) = outcome.as_ref().err().and_then(unsure_since) else { return outcome };
-            let mut refused = self.refused.lock();
-            *refused = refused.filter(|&(_, as_of)| as_of >= since).or(Some((Instant::now(), since)));
-            if shared.is_none() {
-                return outcome;
-            }
-        }
-    }
-
     /// Fences whoever had them.
-    pub async fn open_inlets(&self, shared: Option<&Shared>) -> Result<Inlets> {
+    pub async fn open_inlets(&self) -> Result<Inlets> {
         self.check_record()?;
-        let (mut samples, flags) = tokio::try_join!(self.open(0, shared), self.open(1, shared))?;
+        let open = |which: usize| self.client.unchecked_source(&self.names[which], self.options(which));
+        let (mut samples, flags) = tokio::try_join!(open(0), open(1))?;
         let (pair, flags) = (self.pair(&samples, &flags), FlagSink::new(flags));
         if let Err(error) = self.check_found_flags(&pair, &samples, &flags).await {
             // Or else another gateway took over and wrote, between the opening of the two.
@@ -238,12 +209,6 @@ pub(super) fn is_deposed(error: &Error) -> bool {
         Error::OutcomeUnknown(cause) => is_deposed(cause),
         _ => false,
     }
-}
-
-/// The version that made tokens unsure, if a source was refused for those.
-pub(super) fn unsure_since(error: &Error) -> Option<ViewVersion> {
-    let &Error::Failed(Failure::Rejected(RequestError::Unsure { since, .. })) = error else { return None };
-    Some(since)
 }
 
 pub(super) fn is_handed_over(error: &Error) -> bool {

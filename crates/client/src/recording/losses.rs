@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use retune_protocol::status::LossStatus;
-use retune_protocol::{Delivery, Touch};
+use retune_protocol::{Delivery, Touch, Void};
 use serde::{Deserialize, Serialize};
 
 use super::provenance::Provenance;
@@ -18,6 +18,11 @@ pub struct RecordedLosses {
     pub withheld: Vec<(u64, u64)>,
     /// The first token that comes from state which has taken in zeros. All later ones do too.
     pub through_state_from: Option<u64>,
+    /// The stretches that were made from samples which a new source may have replaced. Other readers may have other values.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub void: Vec<(u64, u64)>,
+    /// The first token of which another reader may have such a value.
+    pub may_differ_from: Option<u64>,
     /// Oldest first.
     pub losses: Vec<LossStatus>,
 }
@@ -54,6 +59,12 @@ impl RecordedLosses {
                 true
             }
         }
+    }
+
+    /// Void tokens that were taken and never written are listed too. They are read again only after a crash.
+    pub(super) fn note_void(&mut self, Void { from, taken }: &Void) {
+        self.void.extend((!taken.is_empty()).then_some((taken.start, taken.end)));
+        self.may_differ_from = Some(self.may_differ_from.map_or(*from, |old| old.min(*from)));
     }
 
     /// Brings the list up to date with the cluster's, which in the end keeps only a summary of its oldest entries.

@@ -16,7 +16,7 @@ use retune_formats::overwrite::Lock;
 use retune_formats::spead::Packetizer;
 use retune_formats::{Labels, Observation, Source, has_extension};
 use retune_protocol::status::Filled;
-use retune_protocol::{Delivery, Touch, ViewVersion};
+use retune_protocol::{Delivery, Heard, Touch, ViewVersion, Void};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout_at};
 
@@ -59,6 +59,8 @@ pub enum RecordingEvent {
     Filled(Filled),
     /// Lost input touches these tokens. Of those that it touches through state, only the first are reported.
     Touched(Range<u64>, Touch),
+    /// The run has gone on after a loss, and tokens that may have been read are void.
+    Void(Void),
 }
 
 pub struct Recording {
@@ -157,6 +159,7 @@ impl Recording {
             fingerprint: None,
             synced: None,
             filled: Vec::new(),
+            heard: Some(Heard::default()),
             lost: RecordedLosses::default(),
         };
 
@@ -175,7 +178,8 @@ impl Recording {
                 let tokens = target.resume_point(&locks, found.first, found.synced.as_ref())?;
                 options.from = Some(found.first + tokens);
                 check_subscription(client, path, &found, number, &options)?;
-                let consumer = client.consumer(output, options).await?;
+                let earlier = found.heard.map(|heard| (found.first, heard));
+                let consumer = client.consumer_continuing(output, options, earlier).await?;
                 (consumer, target.resume(&locks, &found, tokens)?, found)
             }
             _ => {
@@ -258,6 +262,15 @@ impl Recording {
             };
             if let (Some(_), Some(missed)) = (&next, consumer.missed()) {
                 report(RecordingEvent::Missed(missed))?;
+            }
+            if let Some((void, heard)) = consumer.take_news_of_losses() {
+                // Before the file has any later token, which the next recording would take for a void one.
+                if let Some((path, provenance)) = &mut provenance {
+                    void.iter().for_each(|void| provenance.lost.note_void(void));
+                    provenance.heard = Some(heard);
+                    provenance.write_apart(path).await?;
+                }
+                void.map(RecordingEvent::Void).into_iter().try_for_each(&mut report)?;
             }
             match next {
                 Some(Ok(Some(mut delivery))) => {

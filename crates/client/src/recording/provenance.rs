@@ -8,6 +8,7 @@ use retune_formats::beam_files::Measured;
 use retune_formats::durable::replace_through;
 use retune_formats::overwrite::{provenance_path, remove_provenance};
 use retune_graph::Slice;
+use retune_protocol::Heard;
 use retune_protocol::status::Filled;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
@@ -37,6 +38,8 @@ pub(super) struct Provenance {
     /// The input of the run that is zeros, because its source was absent.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub filled: Vec<Filled>,
+    /// How far the void tokens in `lost` are up to date. Earlier releases do not say, so none of their tokens is declared void.
+    pub heard: Option<Heard>,
     /// The tokens that lost input has touched, and that input.
     #[serde(default, skip_serializing_if = "RecordedLosses::is_empty")]
     pub lost: RecordedLosses,

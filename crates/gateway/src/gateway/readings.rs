@@ -27,14 +27,6 @@ impl Gateway {
         self.is_clock_set().then(|| self.intake.clock().reading(time))
     }
 
-    /// A position that no gateway of the slice had sent by `time`. None sends more than the wait ahead of the array clock.
-    /// Without that clock, only what this one has heard since can tell.
-    pub fn unsent_at(&self, time: Duration) -> u64 {
-        let heard = || self.intake.last_heard().max(self.window.placed()).max(self.mark.position());
-        let ahead = self.clock_reading(time + self.settings.tolerance()).map(|[_, furthest]| furthest);
-        ahead.unwrap_or_else(heard).next_multiple_of(self.settings.stretch)
-    }
-
     /// Whether the last packet of a lane is held back because no majority has set the array clock.
     pub fn is_holding_back(&self, lane: usize) -> bool {
         self.intake.is_holding_back(self.now, lane)

@@ -162,7 +162,6 @@ impl Sender<'_> {
             unacknowledged_bytes: Some(room.max(MIN_WINDOW)),
             packing: if self.trial.scenario.cluster.packing { Packing::IfShorter } else { Packing::Never },
             host: self.host.map(String::from),
-            repeats: true,
             ..SourceOptions::default()
         }
     }

@@ -14,7 +14,7 @@ use crate::model::frames::position_bytes;
 use crate::model::resolved_view::ResolvedRun;
 use crate::model::view::{GuestEnd, Member, Standing, State};
 use crate::wire::status::{
-    Decision, HistorySubscriptionStatus, NodeStatus, OtherAxes, OutputStatus, PlanStatus, RunStatus,
+    Decision, HistorySubscriptionStatus, NodeStatus, OtherAxes, OutputStatus, PlanStatus, Resumed, RunStatus,
     SourceStatus, Status, StoreMember, SubscriptionStatus,
 };
 
@@ -222,7 +222,7 @@ impl Controller {
             filled: self.log.draft.filled(),
             missing: self.losses.missing(self.observed()),
             losses: self.log.draft.losses(),
-
+            resumed: self.view().ends.resumptions.iter().map(|it| Resumed::of(&self.log.draft, it)).collect(),
             subscriptions,
             history_subscriptions: history_subscriptions.collect(),
             fault: view.marks.fault.as_ref().map(ToString::to_string),

@@ -67,8 +67,6 @@ fn large_requests_that_wait_take_a_bounded_memory() {
         found,
         roster: ViewVersion(0),
         is_partial: false,
-        damaged_until: 0,
-        claim: crate::wire::request::Resending::Unstated.into(),
         is_renewal: false,
         needs_jury: true,
         host: None,

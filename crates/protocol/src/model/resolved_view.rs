@@ -308,14 +308,8 @@ impl ResolvedView {
         self.standing_bytes(item).min((tokens as usize).saturating_mul(source_token_bytes(&run.graph, entry)))
     }
 
-    /// How many bytes of a block of input on `holder` may be computed from.
-    pub(crate) fn final_bytes(&self, holder: NodeId, item: Item) -> usize {
-        // Otherwise they might be replaced. The tokens that are unsure end where the bound was when a node went down.
-        if matches!(item.label.key, Key::Input { frame, .. } if !self.view.is_within_bound(frame))
-            || !self.view.roster.is_alive(holder)
-        {
-            return self.acknowledged_bytes(item);
-        }
+    /// How many bytes of a block of input may be computed from.
+    pub(crate) fn final_bytes(&self, item: Item) -> usize {
         match self.replicated_bytes(item) {
             replicated if replicated == item.label.len => replicated,
             // A restart loses the word that a block is replicated, and there may be no room for another copy.

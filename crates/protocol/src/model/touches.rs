@@ -6,12 +6,16 @@
 //!   value that it can ever have had is the real one.
 //! - A stage with state passes the loss on to all its later tokens. Those are withheld as far as a task can have got with
 //!   the real samples. Nobody has had the rest, so they are delivered, and marked.
+//! - A token that was taken before a [resumption](crate::model::view::Resumption), and is made from input beyond it, is *void*.
+//!   So is one from state that was taken before a loss and is not withheld, which takes lost nodes that ran on unseen.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use retune_graph::{Graph, Name, Numbered, Read, Slice, StreamId, Stride, Writer};
+use serde::{Deserialize, Serialize};
 
+use crate::ViewVersion;
 use crate::model::frames::{frames_name, source_region};
 use crate::model::resolved_view::{ResolvedRun, ResolvedView};
 use crate::model::view::{Loss, SourceEntry, View};
@@ -43,10 +47,7 @@ impl Touches {
             let Some(Reach { direct, through_state }) = reach_of(view, run, loss, output) else { continue };
             touches.withheld.extend(direct);
             touches.through_state = touches.through_state.min(through_state);
-            match view
-                .withheld_until(&run.graph, loss)
-                .map(|end| run.graph.front(end, &run.graph.open_ends()))
-            {
+            match loss.exposed_until.map(|end| run.graph.front(end, &run.graph.open_ends())) {
                 Some(front) => touches.withheld.push(through_state..run.graph.output_before(&front, output)),
                 None => touches.undecided = touches.undecided.min(through_state),
             }
@@ -74,6 +75,103 @@ fn reach_of(view: &View, run: &ResolvedRun, loss: &Loss, output: usize) -> Optio
     let graph = &run.graph;
     let stream = graph.outputs.get(output)?.stream;
     Some(reach(graph, lost_names(view, run, loss))[stream.0].clone())
+}
+
+/// The versions of the newest resumption and loss that a reader has taken account of.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Heard {
+    pub resumption: ViewVersion,
+    pub loss: ViewVersion,
+}
+
+impl Heard {
+    /// A loss counts once it is known how far its tokens are withheld.
+    pub(crate) fn of(view: &View) -> Heard {
+        let loss = view.losses.given_up.iter().rfind(|loss| loss.exposed_until.is_some());
+        Heard {
+            resumption: view.ends.resumptions.last().map_or(ViewVersion(0), |it| it.version),
+            loss: loss.map_or(ViewVersion(0), |it| it.version),
+        }
+    }
+}
+
+/// What resumptions and losses mean for one reader, in tokens of its output.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Void {
+    /// From this token on, a value that was delivered before them may differ from the one that is delivered now.
+    pub from: u64,
+    /// Those of them that this reader had taken. It is empty as a rule.
+    pub taken: Range<u64>,
+}
+
+impl Void {
+    /// Of those that are new to a reader which has `taken` some tokens. Only a resumption after a known loss concerns a
+    /// reader that has none from beyond it.
+    pub(crate) fn since(
+        resolved: &ResolvedView,
+        heard: Heard,
+        (index, slice): (usize, &Slice),
+        taken: Range<u64>,
+    ) -> Option<Void> {
+        let (view, run) = (&resolved.view, resolved.run.as_ref()?);
+        let (graph, output) = (&run.graph, (run.graph.outputs.get(index)?.stream, slice));
+        let is_taken = |first: u64| first.max(taken.start) < taken.end;
+        let losses = view.losses.given_up.iter().filter(|loss| loss.version > heard.loss);
+        let beyond_withheld = losses.filter_map(|loss| {
+            let end = graph.output_before(&graph.front(loss.exposed_until?, &graph.open_ends()), index);
+            let Reach { direct, through_state } = reach_of(view, run, loss, index)?;
+            // Tokens that read the lost input are withheld before it is known how far state is.
+            let pass =
+                |first: u64, tokens: Range<u64>| if tokens.contains(&first) { tokens.end } else { first };
+            let first = merged(direct).into_iter().fold(through_state.max(end), pass);
+            // A reader may have passed the end of a removed output, but no other can.
+            (first < graph.outputs[index].life.max_count() && is_taken(first)).then_some(first)
+        });
+        let firsts =
+            view.ends.resumptions.iter().filter(|it| it.version > heard.resumption).filter_map(|it| {
+                let is_void =
+                    |token| tokens_used(graph, output, token + 1, &view.sources[it.source]) > it.from;
+                let most = graph.written(&graph.front(it.limit, &graph.open_ends()), output.0).max(taken.end);
+                let first = first_where(most, is_void)?;
+                (it.follows_a_loss || is_taken(first)).then_some(first)
+            });
+        firsts
+            .chain(beyond_withheld)
+            .min()
+            .map(|from| Void { from, taken: from.clamp(taken.start, taken.end)..taken.end })
+    }
+
+    /// A sentence for the reader.
+    pub fn describe(&self) -> String {
+        let Void { from, taken } = self;
+        let which = match taken.is_empty() {
+            true => format!("any tokens from {from} on that were read before then are"),
+            false => format!("tokens {taken:?}, which this reader has had, are"),
+        };
+        format!(
+            "the run has gone on without input that was lost, so {which} void, and may now have other values"
+        )
+    }
+
+    /// Takes in a later one of the same reader.
+    pub(crate) fn join(self, later: Void) -> Void {
+        let taken = match (self.taken.is_empty(), later.taken.is_empty()) {
+            (true, _) => later.taken,
+            (_, true) => self.taken,
+            _ => self.taken.start.min(later.taken.start)..later.taken.end,
+        };
+        Void { from: self.from.min(later.from), taken }
+    }
+}
+
+/// The first number up to `most` for which `holds`, which is then true of all later ones.
+fn first_where(most: u64, holds: impl Fn(u64) -> bool) -> Option<u64> {
+    let (mut low, mut high) = (0, most);
+    while low < high {
+        let middle = low.midpoint(high);
+        if holds(middle) { high = middle } else { low = middle + 1 }
+    }
+    holds(low).then_some(low)
 }
 
 /// The token of a source after the last that a slice of an output's first `end` tokens is made from.
@@ -107,12 +205,8 @@ fn lost_names(view: &View, run: &ResolvedRun, loss: &Loss) -> Vec<(StreamId, Ran
         let entry = &view.sources[source];
         (graph.inputs[entry.input].stream, frames_name(&run.graph, entry, frames).tokens)
     });
-    let forgone = view.forgone_in(loss).flat_map(|it| {
-        let stream = graph.inputs[view.sources[it.source].input].stream;
-        it.tokens.iter().filter(|it| !it.is_empty()).map(move |tokens| (stream, tokens.clone()))
-    });
     let carry = loss.restart.iter().flat_map(|&at| graph.carry(&graph.front(at, &run.bounds.ends)));
-    input.chain(forgone).chain(carry.map(|Name { stream, tokens, .. }| (stream, tokens))).collect()
+    input.chain(carry.map(|Name { stream, tokens, .. }| (stream, tokens))).collect()
 }
 
 /// The tokens of one stream that depend on those that were replaced.

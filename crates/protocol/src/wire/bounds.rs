@@ -312,8 +312,7 @@ fn check_waiting(waiting: &Waiting) -> Checked {
 }
 
 fn check_submission(submission: &Submission) -> Checked {
-    let Submission { run, tables, subscriptions, first_plan, lead, .. } = submission;
-    check_duration(lead.unwrap_or_default())?;
+    let Submission { run, tables, subscriptions, first_plan, .. } = submission;
     at_most("the size of the program in bytes", encoded_bytes(run), MAX_PROGRAM_BYTES)?;
     check_duration(run.keep.max(run.lead.unwrap_or_default()))?;
     run.fill_after

@@ -1,17 +1,15 @@
 //! What `status` and recordings say of lost input.
 
-use std::collections::BTreeMap;
 use std::fmt::{self, Display};
-use std::ops::Range;
 
 use retune_graph::{Graph, Name};
 use serde::{Deserialize, Serialize};
 
 use super::status::OtherAxes;
 use crate::model::block::SourceId;
-use crate::model::frames::frames_name;
+use crate::model::frames::frame_tokens;
 use crate::model::resolved_view::ResolvedView;
-use crate::model::view::{Blocks, Loss, TableEntry};
+use crate::model::view::{Blocks, Loss, Resumption, TableEntry};
 
 /// A sentence names at most so many sources, and counts the rest.
 const MAX_NAMED_SOURCES: usize = 4;
@@ -27,14 +25,55 @@ pub struct LostInput {
     pub tokens: Vec<(u64, u64)>,
 }
 
-/// The tokens of a source that has gone, which may have been read from nodes that are lost.
+/// How far one source is known to have got.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct UnsureInput(pub LostInput);
+pub struct SourceEnd {
+    pub input: String,
+    /// Along the input's first axis.
+    pub range: (usize, usize),
+    pub other_axes: OtherAxes,
+    pub tokens: u64,
+}
 
-impl UnsureInput {
-    pub(crate) fn of(resolved: &ResolvedView, source: SourceId) -> UnsureInput {
-        let tokens = resolved.acknowledged(source)..resolved.view.ends.unsure[&source].until;
-        UnsureInput(LostInput::of(resolved, source, vec![tokens]))
+/// A source has gone on from an end that could not be proved. Outputs that were made of its later tokens before that
+/// are void.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resumed {
+    pub from: SourceEnd,
+    /// If not, two hosts had only restarted with no proof that their disks were current.
+    pub follows_a_loss: bool,
+}
+
+impl SourceEnd {
+    pub(crate) fn of(resolved: &ResolvedView, source: SourceId, tokens: u64) -> SourceEnd {
+        let graph = &resolved.run.as_ref().expect("only a run has sources").graph;
+        let entry = &resolved.view.sources[source];
+        SourceEnd {
+            input: graph.inputs[entry.input].name.clone(),
+            range: (entry.range.first().start, entry.range.first().end),
+            other_axes: OtherAxes::of(graph, entry.input, &entry.range),
+            tokens,
+        }
+    }
+}
+
+impl Resumed {
+    pub(crate) fn of(resolved: &ResolvedView, resumption: &Resumption) -> Resumed {
+        let from = SourceEnd::of(resolved, resumption.source, resumption.from);
+        Resumed { from, follows_a_loss: resumption.follows_a_loss }
+    }
+}
+
+impl Display for SourceEnd {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let SourceEnd { input, range: (start, stop), other_axes, tokens } = self;
+        write!(f, "`{input}` {start}..{stop}{other_axes} from token {tokens} on")
+    }
+}
+
+impl Display for Resumed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "a new source sends {} after a loss; any output of that from before is void", self.from)
     }
 }
 
@@ -63,8 +102,8 @@ pub struct Missing {
     pub snapshot: Option<u64>,
     /// They cannot be given up. To set the same contents again brings them back.
     pub tables: Vec<MissingTable>,
-    /// Their successors are held up. Whatever of it those neither find nor repeat becomes zeros, once it is given up.
-    pub unsure: Vec<UnsureInput>,
+    /// The sources that have gone, and may have had later tokens acknowledged by the lost nodes. Their successors wait.
+    pub unproven: Vec<SourceEnd>,
     /// If not, it was kept only for dumps.
     pub holds_up_output: bool,
     /// Whether `give-up` would take anything.
@@ -90,32 +129,36 @@ pub struct LossStatus {
 
 impl LossStatus {
     pub(crate) fn of(resolved: &ResolvedView, loss: &Loss) -> LossStatus {
-        let (view, graph) = (&resolved.view, resolved.run.as_ref().map(|run| &run.graph));
-        let forgone = view.forgone_in(loss).map(|it| LostInput::of(resolved, it.source, it.tokens.clone()));
-        let forgone = forgone.filter(|it| !it.tokens.is_empty());
         LossStatus {
             number: loss.version.0,
             nodes: loss.nodes.clone(),
-            input: LossStatus::input_of(resolved, &loss.blocks).into_iter().chain(forgone).collect(),
+            input: LossStatus::input_of(resolved, &loss.blocks),
             state_restarts_at: loss.restart.map(|position| position.0),
-            withheld_until: graph
-                .and_then(|graph| view.withheld_until(graph, loss))
-                .map(|position| position.0),
+            withheld_until: loss.exposed_until.map(|position| position.0),
             is_summary: loss.is_summary,
         }
     }
 
     pub(crate) fn input_of(resolved: &ResolvedView, blocks: &Blocks) -> Vec<LostInput> {
-        let (Some(run), mut by_source) = (&resolved.run, BTreeMap::<_, Vec<_>>::new()) else {
+        let (Some(run), stretches) = (&resolved.run, Vec::from_iter(blocks.stretches())) else {
             return Vec::new();
         };
-        for (source, frames) in blocks.stretches() {
-            by_source
-                .entry(source)
-                .or_default()
-                .push(frames_name(&run.graph, &resolved.view.sources[source], frames).tokens);
-        }
-        by_source.into_iter().map(|(source, tokens)| LostInput::of(resolved, source, tokens)).collect()
+        let sources = stretches.chunk_by(|a, b| a.0 == b.0).map(|stretches| {
+            let (graph, entry) = (&run.graph, &resolved.view.sources[stretches[0].0]);
+            let SourceEnd { input, range, other_axes, .. } = SourceEnd::of(resolved, stretches[0].0, 0);
+            let start =
+                |frame| frame_tokens(graph, entry.input, frame).start.min(entry.end.unwrap_or(u64::MAX));
+            LostInput {
+                input,
+                range,
+                other_axes,
+                tokens: stretches
+                    .iter()
+                    .map(|(_, frames)| (start(frames.start), start(frames.end)))
+                    .collect(),
+            }
+        });
+        sources.collect()
     }
 }
 
@@ -127,19 +170,6 @@ impl ResolvedView {
 }
 
 impl LostInput {
-    fn of(resolved: &ResolvedView, source: SourceId, tokens: Vec<Range<u64>>) -> LostInput {
-        let graph = &resolved.run.as_ref().expect("only a run has sources").graph;
-        let entry = &resolved.view.sources[source];
-        let end = entry.end.unwrap_or(u64::MAX);
-        let tokens = tokens.into_iter().filter(|it| !it.is_empty());
-        LostInput {
-            input: graph.inputs[entry.input].name.clone(),
-            range: (entry.range.first().start, entry.range.first().end),
-            other_axes: OtherAxes::of(graph, entry.input, &entry.range),
-            tokens: tokens.map(|it| (it.start.min(end), it.end.min(end))).collect(),
-        }
-    }
-
     /// Its stretches. `None` if the graph has no such part of an input.
     pub fn names(&self, graph: &Graph) -> Option<Vec<Name>> {
         let stream = graph.inputs[graph.input(&self.input)?].stream;
@@ -184,11 +214,11 @@ impl Display for Missing {
         if !what.is_empty() {
             write!(f, "no node in service has {what}; ")?;
         }
-        if !self.unsure.is_empty() {
-            let what = list(&Vec::from_iter(self.unsure.iter().map(|it| it.0.clone())), None);
+        if let Some((first, others)) = self.unproven.split_first() {
+            let others = if others.is_empty() { "" } else { ", among others" };
             write!(
                 f,
-                "a source that has gone may have had {what} read, so its successor waits, and gets zeros for what it neither finds nor repeats; "
+                "a source that has gone may have had {first} acknowledged{others}, so its successor waits; "
             )?;
         }
         for MissingTable { table, origin } in self.tables.iter().take(MAX_NAMED_SOURCES) {

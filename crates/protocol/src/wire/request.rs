@@ -220,7 +220,6 @@ pub enum Request {
         range: Rectangle,
         earliest_frame: u64,
         needs_jury: bool,
-        repeats: bool,
         host: Option<HostId>,
         secret: Secret,
     },
@@ -250,48 +249,12 @@ pub struct Adoption {
     pub roster: ViewVersion,
     /// Whether it could finish only because nodes are [passed over](crate::model::view::Ends::passed_over).
     pub is_partial: bool,
-    /// The frame after the last whose damaged copy it has left out, although another may have been on a node in doubt.
-    pub damaged_until: u64,
-    pub claim: Claim,
     /// Whether the same client wrote before, and goes on with all that it had not had acknowledged.
     pub is_renewal: bool,
     /// Without one, only a member can write anything new.
     pub needs_jury: bool,
     /// Where the incarnation runs.
     pub host: Option<HostId>,
-}
-
-/// What a source says of the [unsure](crate::model::view::Unsure) tokens of its predecessors, should there be any.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Claim {
-    pub resending: Resending,
-    /// They sent no token from this one on, as when all were feeds of one file.
-    pub end: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Resending {
-    /// It is refused, until they are given up.
-    Unstated,
-    /// It sends the same bytes for each token as they did.
-    Repeats,
-    /// It cannot, and has them given up.
-    Forgoes,
-    /// The same, as far as a clock had got. It is refused if it needs a reading, or a later one.
-    Clocked(Option<ClockReading>),
-}
-
-/// No predecessor had sent this token at a moment when that version had been committed.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ClockReading {
-    pub token: u64,
-    pub as_of: ViewVersion,
-}
-
-impl From<Resending> for Claim {
-    fn from(resending: Resending) -> Claim {
-        Claim { resending, end: u64::MAX }
-    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -305,8 +268,6 @@ pub struct Submission {
     pub tune: bool,
     /// How long lost input is waited for. `None` if only the operator gives it up.
     pub give_up_after: Option<Duration>,
-    /// That of the [`Bound`](crate::model::view::Bound). A run has one although it has no tables, unless they are fixed.
-    pub lead: Option<Duration>,
 }
 
 /// A program that is to join the running one. See [`retune_graph::Guest`].

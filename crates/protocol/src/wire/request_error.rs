@@ -45,13 +45,6 @@ pub enum RequestError {
          one that starts there. These could: {0}"
     )]
     NoNextProgram(String),
-    /// `since` is the version that made them unsure.
-    #[error(
-        "tokens {first}..{end} of this slice are on no node, but may have been read before two disks were lost or rebooted; \
-         a source that sends the same samples as the last one can say so with `repeats`, and for any other, \
-         `retune give-up` has zeros put there"
-    )]
-    Unsure { first: u64, end: u64, since: crate::ViewVersion },
 }
 
 impl RequestError {
@@ -59,7 +52,7 @@ impl RequestError {
     pub fn will_pass(&self) -> bool {
         use RequestError::*;
         match self {
-            Fenced | NotAbsent | InputLost { .. } | Unsure { .. } | Unprepared(_) | CalledOff(_) => true,
+            Fenced | NotAbsent | InputLost { .. } | Unprepared(_) | CalledOff(_) => true,
             Other(_) | NoRun | Stopped | DisksTooSmall(_) | Unbuildable(_) | NoNextProgram(_) => false,
         }
     }
@@ -70,7 +63,7 @@ impl RequestError {
         match self {
             Other(text) | DisksTooSmall(text) | Unprepared(text) | Unbuildable(text) | CalledOff(text)
             | NoNextProgram(text) => text.truncate(text.floor_char_boundary(bytes)),
-            NoRun | Stopped | Fenced | NotAbsent | InputLost { .. } | Unsure { .. } => {}
+            NoRun | Stopped | Fenced | NotAbsent | InputLost { .. } => {}
         }
     }
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::model::view::{ClusterVersion, Versions};
 pub use crate::wire::gateway::{Level, LevelFault, UnusableSender};
-pub use crate::wire::loss_status::{LossStatus, LostInput, Missing, MissingTable, UnsureInput};
+pub use crate::wire::loss_status::{LossStatus, LostInput, Missing, MissingTable, Resumed, SourceEnd};
 use crate::wire::report::{FlagsAhead, Usage};
 use crate::{Epoch, Incarnation};
 
@@ -139,6 +139,7 @@ pub struct RunStatus {
     /// The input that has lost both its copies: what may yet come back, and what has been given up.
     pub missing: Option<Missing>,
     pub losses: Vec<LossStatus>,
+    pub resumed: Vec<Resumed>,
     pub subscriptions: Vec<SubscriptionStatus>,
     pub history_subscriptions: Vec<HistorySubscriptionStatus>,
     pub fault: Option<String>,

@@ -224,7 +224,6 @@ impl<'a> Cluster<'a> {
         let (program, lead) = (self.job.loaded.program.clone(), Some(Duration::from_secs_f64(allowed.lead)));
         self.ask(Request::Submit(Submission {
             give_up_after: None,
-            lead,
             run: Run {
                 fill_after: Vec::new(),
                 id,

@@ -126,7 +126,7 @@ impl World {
             !self.is_gone_for_good(node)
                 && status.nodes.iter().any(|it| it.name == format!("n{node}") && it.state == "down")
         };
-        let is_successor_waiting = missing.is_some_and(|it| !it.unsure.is_empty());
+        let is_successor_waiting = missing.is_some_and(|it| !it.unproven.is_empty());
         if self.mischief.has_lost_holders || (is_successor_waiting && !(0..self.disks.len()).any(is_away)) {
             self.give_up_if_asked(&status);
         } else if is_asked && (are_two_in_doubt || self.has_input_with_no_sound_copy()) {

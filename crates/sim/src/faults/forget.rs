@@ -108,7 +108,7 @@ impl World {
             || self.mischief.forgetting.values().any(|&(accept_loss, _)| accept_loss)
     }
 
-    /// Whether the node is away, and sources may go on without it.
+    /// Whether the node may compute from bytes that are replaced. None of its results may then be delivered.
     pub fn is_given_up(&self, node: usize) -> bool {
         self.mischief
             .forgetting
@@ -178,7 +178,7 @@ impl World {
         let missing = status.run.as_ref().and_then(|run| run.missing.as_ref());
         self.tally.losses.missing_in_status += u64::from(missing.is_some());
         self.tally.losses.only_kept_in_status += u64::from(missing.is_some_and(|it| !it.holds_up_output));
-        self.tally.losses.unsure_in_status += u64::from(missing.is_some_and(|it| !it.unsure.is_empty()));
+        self.tally.losses.unproven_in_status += u64::from(missing.is_some_and(|it| !it.unproven.is_empty()));
         let is_asked = status.waiting_for.iter().any(|line| line.contains("retune give-up"));
         if is_asked && self.control.records.view.losses.give_up_after.is_none() {
             self.send_operator(Duration::ZERO, Errand::GiveUp);

@@ -33,10 +33,6 @@ pub struct Fed {
     pub handover: Option<retune_protocol::Time>,
     /// The variant of each token that has been acknowledged or computed from.
     fixed: Vec<Option<u8>>,
-    /// The tokens that have been computed from. Nothing can open those to other bytes.
-    used: BTreeSet<u64>,
-    /// The last incarnation whose scan may have missed acknowledged tokens.
-    pub(super) overruled_by: Option<Incarnation>,
     /// The tokens that the control store says are zeros.
     pub filled: Vec<Range<u64>>,
     /// Those that it says have been given up.
@@ -71,29 +67,31 @@ impl Fed {
             was_absent: false,
             handover: None,
             fixed: vec![None; tokens as usize],
-            used: BTreeSet::new(),
-            overruled_by: None,
             filled: Vec::new(),
             lost: Vec::new(),
             id: None,
         }
     }
 
-    /// A token that was forgone keeps the bytes that a reader may have had.
     fn is_filled(&self, token: u64) -> bool {
-        self.filled.iter().any(|tokens| tokens.contains(&token)) && !self.is_lost(token)
+        self.filled.iter().any(|tokens| tokens.contains(&token))
     }
 
     pub fn is_lost(&self, token: u64) -> bool {
         self.lost.iter().any(|tokens| tokens.contains(&token))
     }
 
-    /// Forgets the bytes of the tokens that the newest incarnation has not found, unless they have been used. Returns how
-    /// many had any.
-    pub(super) fn reopen(&mut self, adoptions: &Adoptions) -> u64 {
-        let is_open = |token: &u64| adoptions.found_until(*token) == *token && !self.used.contains(token);
-        let open = Vec::from_iter((0..self.fixed.len() as u64).filter(is_open));
+    /// Forgets the bytes of the tokens from `from` on that the newest incarnation has not found. Returns how many had any.
+    pub(super) fn reopen(&mut self, from: u64, adoptions: &Adoptions) -> u64 {
+        let is_open = |&token: &u64| {
+            adoptions.found_until(token) == token && !self.is_lost(token) && !self.is_filled(token)
+        };
+        let open = Vec::from_iter((from..self.fixed.len() as u64).filter(is_open));
         open.into_iter().filter_map(|token| self.fixed[token as usize].take()).count() as u64
+    }
+
+    pub(super) fn has_bytes_from(&self, token: u64) -> bool {
+        self.fixed.iter().skip(token as usize).any(Option::is_some)
     }
 
     /// How many zeros were computed from.
@@ -426,7 +424,6 @@ impl Observer {
                     _ if fed.is_filled(token) => (ZEROS, given.iter().all(|&byte| byte == 0)),
                     mask => (mask, mask <= fed.variant && given.iter().zip(sent).all(|(a, b)| a ^ b == mask)),
                 };
-                record.feeds[feed].used.insert(token);
                 if !was_sent || record.fix(feed, token..token + 1, variant).is_some() {
                     return self.violate(
                         Promise::OneContent,

@@ -7,8 +7,8 @@ use std::ops::Range;
 
 use retune_graph::{Name, Part, Position, StreamId};
 use retune_protocol::block::Key;
-use retune_protocol::view::{View, Waiver};
-use retune_protocol::{Delivery, Touch};
+use retune_protocol::view::{RunId, View, Waiver};
+use retune_protocol::{Delivery, Heard, Touch, ViewVersion, Void};
 use retune_reference::{Loss, LossyInterpreter};
 
 use super::{Observer, Promise, Record};
@@ -31,15 +31,13 @@ pub struct LossTally {
     pub through_state: u64,
     /// Withheld tokens of which some consumer had had the real value.
     pub withheld_after_delivery: u64,
-    /// Deliveries of real values that a loss has withheld since.
-    pub delivered_in_time: u64,
-    /// The times that `status` said that a successor is held up by its predecessor's unsure tokens.
-    pub unsure_in_status: u64,
-    /// Successors whose scans may have missed acknowledged tokens, and those tokens that nobody had used.
-    pub overrulings: u64,
+    /// The times that `status` said that a successor waits, since its predecessor's end is unproven.
+    pub unproven_in_status: u64,
+    /// Successors that went on from such an end, and the tokens that this opened to other bytes although they had some.
+    pub resumptions: u64,
     pub reopened: u64,
-    /// Losses with unsure tokens that a successor could not repeat.
-    pub forgone: u64,
+    /// Tokens that consumers had taken, and were then told are void.
+    pub void: u64,
 }
 
 impl LossTally {
@@ -53,11 +51,10 @@ impl LossTally {
         self.withheld += other.withheld;
         self.through_state += other.through_state;
         self.withheld_after_delivery += other.withheld_after_delivery;
-        self.delivered_in_time += other.delivered_in_time;
-        self.unsure_in_status += other.unsure_in_status;
-        self.overrulings += other.overrulings;
+        self.unproven_in_status += other.unproven_in_status;
+        self.resumptions += other.resumptions;
         self.reopened += other.reopened;
-        self.forgone += other.forgone;
+        self.void += other.void;
     }
 }
 
@@ -69,9 +66,13 @@ impl Observer {
         };
         let mut needless = None;
         for loss in &view.losses.given_up[record.losses.len()..] {
+            let mut zeros = Vec::new();
             for (source, frames) in loss.blocks.stretches() {
-                let (entry, feed) = (&view.sources[source], record.feed_of(view, source));
-                let graph = &record.graph;
+                let (entry, plans) = (&view.sources[source], &record.workload.feeds);
+                let feed = plans.iter().position(|it| (it.input, &it.range) == (entry.input, &entry.range));
+                let feed = feed.expect("every source is a feed");
+                let tokens = record.frame_start(feed, frames.start)..record.frame_start(feed, frames.end);
+                let (graph, name) = (&record.graph, record.name(feed, tokens.clone()));
                 let needed = graph.first_needed(&graph.front(loss.floor, &graph.open_ends()));
                 let first =
                     graph.inputs.iter().map(|it| graph.position_of(it.stream, needed[it.stream.0])).min();
@@ -80,6 +81,8 @@ impl Observer {
                         "{frames:?} of source {feed} were given up, although no output needs them"
                     ));
                 }
+                zeros.push(name);
+                record.feeds[feed].lost.push(tokens);
                 for frame in frames {
                     let (start, end) = (record.frame_start(feed, frame), record.frame_start(feed, frame + 1));
                     let known =
@@ -103,38 +106,54 @@ impl Observer {
                     }));
                 }
             }
-            tally.forgone += u64::from(view.forgone_in(loss).next().is_some());
+            let is_up =
+                |node| view.roster.find(&format!("n{node}")).is_some_and(|id| view.roster.is_alive(id));
+            let labels =
+                (0..disks.len()).filter(|&it| is_up(it)).flat_map(|it| disks[it].image.blocks.keys());
+            let frames = labels
+                .filter_map(|it| if let Key::Input { frame, .. } = it.key { Some(frame + 1) } else { None });
+            let traced = frames.fold(view.marks.ingested.0.div_ceil(record.graph.frame), u64::max);
+            record.has_untraced_input |= (0..record.feeds.len())
+                .any(|feed| record.feeds[feed].has_bytes_from(record.frame_start(feed, traced)));
             tally.given_up += 1;
             tally.restarts += u64::from(loss.restart.is_some());
             tally.in_switches += u64::from(view.plans.log.len() > 1 || view.plans.proposed.is_some());
-            record.losses.push(Loss { zeros: Vec::new(), restart: loss.restart, from: Position(u64::MAX) });
+            record.losses.push(Loss { zeros, restart: loss.restart, from: Position(u64::MAX) });
         }
-        record.follow_losses(view);
+        for (ours, theirs) in record.losses.iter_mut().zip(&view.losses.given_up) {
+            ours.from = theirs.exposed_until.unwrap_or(ours.from);
+        }
         needless.into_iter().for_each(|what| self.violate(Promise::NothingDiscarded, what));
     }
 }
 
 impl Observer {
-    /// A scan may miss acknowledged tokens only if a fault has taken both their holders.
-    pub fn overrulings_committed(&mut self, view: &View, has_accepted_loss: bool, tally: &mut LossTally) {
+    /// A resumption opens its source's later tokens to other bytes. Those that have some must have been lost by a fault.
+    pub fn resumptions_committed(&mut self, view: &View, has_accepted_loss: bool, tally: &mut LossTally) {
         let Some(record) = self.runs.iter_mut().find(|record| Some(record.id) == view.run_id()) else {
             return;
         };
-        let mut wrong = None;
-        for (&source, &incarnation) in &view.ends.overruling {
-            let (feed, adoptions) = (record.feed_of(view, source), &view.sources[source].adoptions);
-            if record.feeds[feed].overruled_by.replace(incarnation) != Some(incarnation) {
-                let (extent, acknowledged) = (adoptions.found_until(0), record.feeds[feed].acknowledged);
-                let is_cut_off = view.ends.unsure.get(&source).is_some_and(|it| it.is_cut_off);
-                wrong =
-                    wrong.or((extent < acknowledged && !has_accepted_loss && !is_cut_off).then_some(source));
-                record.lower_acknowledged(feed, extent);
-                tally.overrulings += 1;
-                tally.reopened += record.feeds[feed].reopen(adoptions);
-            }
+        let (known, mut wrong) = (record.resumed_in, None);
+        for it in view.ends.resumptions.iter().filter(|new| new.version > known) {
+            record.resumed_in = it.version;
+            let entry = &view.sources[it.source];
+            let feed = record
+                .workload
+                .feeds
+                .iter()
+                .position(|it| (it.input, &it.range) == (entry.input, &entry.range));
+            record.lower_acknowledged(feed.expect("every source is a feed"), it.from);
+            let reopened =
+                record.feeds[feed.expect("every source is a feed")].reopen(it.from, &entry.adoptions);
+            record.has_untraced_input |= reopened > 0;
+            tally.resumptions += 1;
+            tally.reopened += reopened;
+            wrong = wrong
+                .or((reopened > 0 && !has_accepted_loss && !it.follows_a_loss)
+                    .then_some((it.source, it.from)));
         }
-        if let Some(source) = wrong {
-            self.violate(Promise::TwoCopies, format!("source {source} has found less than was acknowledged"));
+        if let Some((source, from)) = wrong {
+            self.violate(Promise::TwoCopies, format!("source {source} may write again from token {from} on"));
         }
     }
 
@@ -145,7 +164,7 @@ impl Observer {
         };
         let is_waived = |source: &usize| {
             !view.ends.passed_over.is_empty()
-                || view.ends.unsure.get(source).is_some_and(|it| it.is_cut_off || it.waiver == Waiver::Given)
+                || view.ends.unproven.get(source).is_some_and(|end| end.waiver == Waiver::Given)
         };
         for source in (0..view.sources.len()).filter(is_waived) {
             let Some(feed) = record.feeds.iter().position(|fed| fed.id == Some(source)) else { continue };
@@ -165,36 +184,34 @@ impl Observer {
             record.lower_acknowledged(feed, traced);
         }
     }
+
+    /// Such a node may still compute from bytes that are being replaced. Nobody who knows better may take its results.
+    pub fn has_missed_a_resumption(&self, run: RunId, view: ViewVersion) -> bool {
+        self.run(run).resumed_in > view
+    }
+
+    /// A reader at `position` is told of resumptions or losses. That excuses other values only if input has left no trace.
+    pub fn told_of_void(
+        &mut self,
+        run: usize,
+        reading: usize,
+        position: u64,
+        (void, heard): (Option<Void>, Heard),
+    ) {
+        let (record, told) = (&mut self.runs[run], void.map_or(position..position, |void| void.taken));
+        let read = &mut record.readings[reading];
+        read.heard = heard;
+        if record.has_untraced_input {
+            // If it has gone back, what lay beyond is no longer in its hands.
+            let earlier = read.deliveries.iter_mut().filter(|it| it.view < heard.resumption.max(heard.loss));
+            earlier.for_each(|it| it.void_from = it.void_from.min(told.start));
+        } else if !told.is_empty() {
+            self.violate(Promise::ExactOutput, format!("consumer {reading} was told that {told:?} are void"));
+        }
+    }
 }
 
 impl Record {
-    fn feed_of(&self, view: &View, source: usize) -> usize {
-        let entry = &view.sources[source];
-        let feed =
-            self.workload.feeds.iter().position(|it| (it.input, &it.range) == (entry.input, &entry.range));
-        feed.expect("every source is a feed")
-    }
-
-    /// Forgone tokens may become fewer, and it is known only later how far state is withheld.
-    fn follow_losses(&mut self, view: &View) {
-        self.feeds.iter_mut().for_each(|fed| fed.lost.clear());
-        for (index, loss) in view.losses.given_up.iter().enumerate() {
-            let blocks = loss.blocks.stretches().map(|(source, frames)| {
-                let feed = self.feed_of(view, source);
-                (feed, self.frame_start(feed, frames.start)..self.frame_start(feed, frames.end))
-            });
-            let forgone = view.forgone_in(loss).flat_map(|it| {
-                let feed = self.feed_of(view, it.source);
-                it.tokens.iter().filter(|it| !it.is_empty()).map(move |tokens| (feed, tokens.clone()))
-            });
-            let lost = Vec::from_iter(blocks.chain(forgone));
-            self.losses[index].zeros =
-                lost.iter().map(|(feed, tokens)| self.name(*feed, tokens.clone())).collect();
-            self.losses[index].from = view.withheld_until(&self.graph, loss).unwrap_or(Position(u64::MAX));
-            lost.into_iter().for_each(|(feed, tokens)| self.feeds[feed].lost.push(tokens));
-        }
-    }
-
     fn lower_acknowledged(&mut self, feed: usize, tokens: u64) {
         if tokens < self.feeds[feed].acknowledged {
             self.feeds[feed].acknowledged = tokens;
@@ -240,6 +257,8 @@ impl Record {
             None if real.extract(name).bytes != delivery.bytes => {
                 Some("unmarked, but not from the real samples")
             }
+            // Without state, any other reader gets the same or nothing.
+            None if self.has_untraced_input && !self.graph.is_sequential() => None,
             _ => (lossy.extract(name).bytes != delivery.bytes).then_some("a second value"),
         }
     }
@@ -260,7 +279,10 @@ impl Record {
     pub(super) fn count_touch(&self, output: usize, delivery: &Delivery, tally: &mut LossTally) {
         let reads =
             self.workload.readings.iter().zip(&self.readings).filter(|(plan, _)| plan.output == output);
-        let mut real = reads.flat_map(|(_, read)| &read.deliveries).filter(|it| it.touch.is_none());
+        let mut real = reads
+            .flat_map(|(_, read)| &read.deliveries)
+            .map(|it| &it.delivery)
+            .filter(|it| it.touch.is_none());
         match delivery.touch {
             Some(Touch::Withheld) => {
                 tally.withheld += delivery.count;
@@ -268,11 +290,7 @@ impl Record {
                 tally.withheld_after_delivery += u64::from(was_delivered);
             }
             Some(Touch::ThroughState) => tally.through_state += delivery.count,
-            None => {
-                let (stream, last) = (self.graph.outputs[output].stream, delivery.first + delivery.count - 1);
-                tally.delivered_in_time +=
-                    u64::from(self.losses.iter().any(|it| self.may_withhold(it, stream, last)));
-            }
+            None => {}
         }
     }
 

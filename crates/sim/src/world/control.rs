@@ -149,8 +149,9 @@ impl World {
             self.observer.run_changed(records.view.run_id(), new.run_id());
         }
         let view = &mut records.view;
-        let overrules = new.ends.changed > ViewVersion(0) && new.ends.overruling != view.ends.overruling;
-        self.tally.expulsions += u64::from(new.marks.last_expulsion == commit.version || overrules);
+        let is_quiet =
+            new.ends.resumptions.last().is_some_and(|it| it.version == commit.version && !it.follows_a_loss);
+        self.tally.expulsions += u64::from(new.marks.last_expulsion == commit.version && !is_quiet);
         let juries = view.sources.iter().zip(new.sources.iter()).filter(|(old, _)| old.jury.is_some());
         self.tally.juries_renewed +=
             juries.filter(|(old, new)| old.adoptions.latest() != new.adoptions.latest()).count() as u64;
@@ -158,13 +159,13 @@ impl World {
         macro_rules! take {
             ($($section:ident)*) => { $(if new.$section.changed > ViewVersion(0) { view.$section = new.$section; })* };
         }
-        take!(cluster_version roster spread run amendments plans placements tables sources losses ends marks bound);
+        take!(cluster_version roster spread run amendments plans placements tables sources losses ends marks);
 
         if is_checked {
+            self.observer.fills_committed(view);
             self.observer.losses_committed(view, &self.disks, &mut self.tally.losses);
             self.observer.waivers_committed(view, &self.disks);
-            self.observer.overrulings_committed(view, has_accepted_loss, &mut self.tally.losses);
-            self.observer.fills_committed(view);
+            self.observer.resumptions_committed(view, has_accepted_loss, &mut self.tally.losses);
             self.observer.ends_committed(view);
             self.observer.amendments_committed(view, &mut self.tally);
             self.observer.marks_committed(view);

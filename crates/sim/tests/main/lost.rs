@@ -35,8 +35,6 @@ fn script(seed: u64, faults: &[(u64, Fault)]) -> Scenario {
     let workload = &mut scenario.programs[0];
     workload.lengthen(100, ms(80));
     (workload.cost, workload.give_up_after) = (ms(10), (seed / 2).is_multiple_of(2).then(|| ms(1000)));
-    // The bound runs this far ahead. A third of the runs have none.
-    workload.lead_without_tables = [Some(ms(500)), Some(ms(5000)), None][seed as usize % 3];
     // Two readers of one output, so that one can have had what the other lacks.
     workload.readings.insert(0, workload.readings[0].clone());
     let faults = faults.iter().map(|&(at, fault)| (When::After(ms(at)), fault));
@@ -103,7 +101,7 @@ fn a_run_outlives_a_source_that_dies_with_the_nodes_and_is_followed_by_other_byt
         let other_bytes = Fault::RestartSource { feed: 0, contradicts: true, zombie: None };
         script(seed, &[ONE_READER_TRAILS, unheard, (3000, lose(2, GONE)), (3000, other_bytes)])
     });
-    assert!(tally.losses.forgone > 0);
+    assert!(tally.losses.unreported_blocks > 0);
 }
 
 /// `cargo xtask plant` runs this one.
@@ -190,12 +188,13 @@ fn unheard(seed: u64, absence: Absence, more: &[(u64, Fault)]) -> Scenario {
 #[test]
 fn a_successor_does_not_write_over_tokens_that_were_acknowledged_while_no_controller_ran() {
     let losses = holds(seeds(24), |seed| unheard(seed, [REPLACED, GONE][seed as usize / 8 % 2], &[])).losses;
-    assert!(losses.unsure_in_status > 0 && losses.withheld_after_delivery > 0);
+    assert!(losses.unproven_in_status > 0 && losses.withheld_after_delivery > 0);
+    assert_eq!(losses.void, 0, "the readers were there to say how far they had got");
 }
 
 /// `cargo xtask plant` runs this one.
 #[test]
-fn nothing_gets_other_bytes_that_a_reader_which_nobody_could_ask_has_had() {
+fn the_gaps_are_given_up_and_a_reader_that_nobody_could_ask_is_told_of_the_rest() {
     let losses = holds(seeds(24), |seed| {
         let (target, duration) = (Target::Consumer(1), ms(12_000));
         let away = match seed / 8 % 2 {
@@ -208,7 +207,7 @@ fn nothing_gets_other_bytes_that_a_reader_which_nobody_could_ask_has_had() {
         scenario
     })
     .losses;
-    assert!(losses.forgone > 0 && losses.withheld_after_delivery > 0);
+    assert!(losses.unreported_blocks > 0, "no gap among the last blocks was given up");
 }
 
 /// `cargo xtask plant` runs this one. All that the leader knows of has been confirmed.
@@ -233,10 +232,8 @@ fn a_successor_waits_its_time_although_nothing_is_known_to_be_missing() {
     let mut tallies = Vec::from_iter(seeds(16).map(|index| holds(index..index + 1, scenario)));
     // No node is taken if no block has been stored yet.
     tallies.retain(|it| it.disks_destroyed > 0);
-    assert!(tallies.iter().all(|it| it.longest_takeover > ms(6000) && it.losses.unsure_in_status > 0));
-    assert!(
-        tallies.iter().any(|it| it.losses.given_up == it.losses.forgone && it.losses.delivered_in_time > 0)
-    );
+    assert!(tallies.iter().all(|it| it.longest_takeover > ms(6000) && it.losses.unproven_in_status > 0));
+    assert!(tallies.iter().any(|it| it.losses.given_up == 0 && it.losses.void > 0));
 }
 
 /// `cargo xtask plant` runs this one.
@@ -272,12 +269,12 @@ fn frames_that_are_given_up_do_not_lengthen_the_stream() {
         scenario.programs[0].lengthen(12, ms(80));
         scenario
     });
-    assert!(tally.losses.overrulings > 0 && tally.losses.forgone == 0);
+    assert!(tally.losses.unreported_blocks > 0);
 }
 
 /// `cargo xtask plant` runs this one. Such tokens depend on the lost input, although all that they read is still there.
 #[test]
-fn tokens_from_state_that_only_lost_nodes_made_are_withheld() {
+fn tokens_from_state_that_only_lost_nodes_made_are_withheld_or_void() {
     let run = |pause| {
         holds(seeds(12), |index| {
             let away = |reading| (3001, Fault::Pause(Target::Consumer(reading), ms(pause)));
@@ -299,12 +296,13 @@ fn tokens_from_state_that_only_lost_nodes_made_are_withheld() {
         .losses
     };
     let (heard, unheard) = (run(1), run(28_000));
-    assert!(heard.given_up > 0 && unheard.delivered_in_time > 0, "{heard:?} {unheard:?}");
+    assert!(heard.given_up > 0 && heard.void == 0, "{heard:?}");
+    assert!(unheard.void > 0, "{unheard:?}");
 }
 
-/// Two disks that come back old look like a power cut, so a successor that cannot repeat loses its unsure tokens.
+/// Two disks that come back old look like a power cut, so no successor waits for a person.
 #[test]
-fn no_name_gets_a_second_value_when_two_disks_come_back_old() {
+fn no_reader_keeps_a_replaced_value_unawares_when_two_disks_come_back_old() {
     let losses = holds(seeds(24), |seed| {
         let away = Fault::Pause(Target::Consumer(1), ms(12_000));
         let more = [(1500, Fault::Backup), (3001, away)];
@@ -313,20 +311,18 @@ fn no_name_gets_a_second_value_when_two_disks_come_back_old() {
         scenario
     })
     .losses;
-    assert!(losses.forgone > 0 && losses.withheld_after_delivery > 0);
+    assert!(losses.resumptions > 0 && losses.unproven_in_status == 0);
 }
 
 #[test]
-fn nothing_is_lost_after_one_lost_disk_nor_after_a_power_cut_if_the_successor_repeats() {
+fn no_successor_waits_after_one_lost_disk_or_a_power_cut() {
     let losses = holds(seeds(8), |seed| {
-        let same_bytes = Fault::RestartSource { feed: 0, contradicts: false, zombie: None };
-        let (fault, restart) =
-            [(lose(1, REPLACED), OTHER_BYTES), (Fault::PowerCut(ms(300)), same_bytes)][seed as usize / 4 % 2];
-        script(seed, &[(2000, Fault::ControllersDown(ms(3000))), (3000, fault), (3000, restart)])
+        let fault = [lose(1, REPLACED), Fault::PowerCut(ms(300))][seed as usize / 4 % 2];
+        script(seed, &[(2000, Fault::ControllersDown(ms(3000))), (3000, fault), (3000, OTHER_BYTES)])
     })
     .losses;
-    assert_eq!((losses.missing_in_status, losses.given_up), (0, 0));
-    assert!(losses.overrulings > 0);
+    assert_eq!((losses.missing_in_status, losses.given_up, losses.void), (0, 0, 0));
+    assert!(losses.resumptions > 0);
 }
 
 #[test]
@@ -358,19 +354,11 @@ fn drawn(seed: u64) -> Scenario {
     let workload = &mut scenario.programs[0];
     workload.give_up_after = (seed / 2).is_multiple_of(2).then(|| ms(2000));
     let at = workload.duration() * (20 + (seed * 37 % 70) as u32) / 100;
-    let absences = [
-        GONE,
-        REPLACED,
-        RETURNING[0],
-        RETURNING[1],
-        RETURNING[2],
-        Absence::CutOffWithConsumers,
-        Absence::Crashed(Return::Stale),
-    ];
+    let absences = [GONE, REPLACED, RETURNING[0], RETURNING[1], RETURNING[2], Absence::CutOffWithConsumers];
     let count = 2 + usize::from(seed.is_multiple_of(5));
-    scenario.faults.push((When::After(at), lose(count, absences[seed as usize / 4 % 7])));
+    scenario.faults.push((When::After(at), lose(count, absences[seed as usize / 4 % 6])));
     let deafness = [Fault::Unheard(Target::Source(0), ms(1500)), Fault::ControllersDown(ms(1500))];
-    if let Some(&deafness) = deafness.get(seed as usize / 28 % 4) {
+    if let Some(&deafness) = deafness.get(seed as usize / 24 % 4) {
         scenario
             .faults
             .extend([(When::After(at.saturating_sub(ms(600))), deafness), (When::After(at), OTHER_BYTES)]);

@@ -74,6 +74,7 @@ async fn search(
     let end = loop {
         let (found, is_stalled) = match timeout(STALL, consumer.next()).await {
             Ok(Ok(Some(events))) => {
+                consumer.take_void().inspect(|void| note!("warning: in the events, {}", void.describe()));
                 if events.touch == Some(Touch::Withheld) {
                     let tokens = events.first..events.first + events.count;
                     note!(

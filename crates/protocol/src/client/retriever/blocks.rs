@@ -47,7 +47,7 @@ impl Blocks {
         let label = item.label;
         let Some(wanted) = self.0.get_mut(&label.key) else { return };
         if label.run == run
-            && agent.resolved.final_bytes(node, item).min(label.len) >= wanted.len
+            && agent.resolved.final_bytes(item).min(label.len) >= wanted.len
             && label.fits(body)
             && label.body_crc == checksum(body)
         {

@@ -21,22 +21,20 @@ pub(super) enum Mark {
 }
 
 impl Source {
-    /// A source that has left sends no new token in that incarnation. It renews itself once its caller has more for it.
-    /// Returns whether it must wait for that.
-    pub(super) fn come_back(&mut self) -> Result<bool, Failure> {
-        let is_where_it_left = self.writer().map(|writer| writer.cursor) == self.left_at;
+    /// A source that has left sends nothing more in that incarnation. It renews itself once its caller has more for it.
+    pub(super) fn come_back(&mut self) -> Result<(), Failure> {
         if matches!(self.mark, Mark::Requested(_)) {
             self.leave_mark()?;
         }
         let has_more = match self.mark {
-            Mark::Done => !is_where_it_left,
+            Mark::Done => self.writer().map(|writer| writer.cursor) != self.left_at,
             Mark::Wanted { .. } | Mark::Amending(_) => true,
             Mark::Requested(_) | Mark::Parting => false,
         };
         if has_more && self.renewal.is_none() {
             self.renew(true);
         }
-        Ok(has_more || !is_where_it_left)
+        Ok(())
     }
 
     /// Fails if the source is held at a limit that will never rise.

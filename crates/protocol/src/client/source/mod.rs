@@ -48,7 +48,6 @@ use crate::model::frames::positions_around;
 use crate::model::resolved_view::{Build, ResolvedView};
 use crate::model::view::{HostId, RunId};
 use crate::wire::report::{ClientReport, FlagsAhead, SourceReport};
-use crate::wire::request::{Claim, Resending};
 use crate::{Link, Message, Packing, Right, Secret, Time, ViewVersion};
 
 /// A source that a node has fenced waits this long for the view, in order to tell its caller why.
@@ -85,7 +84,6 @@ pub struct Source {
     is_standby: bool,
     /// Whether its caller begins after all that is acknowledged.
     is_resuming: bool,
-    claim: Claim,
     phase: Phase,
     /// The request for a renewal, when the next may be made, and the writer that the caller uses until it is over.
     renewal: Option<u64>,
@@ -139,7 +137,6 @@ impl Source {
             secret,
             is_standby: false,
             is_resuming: false,
-            claim: Resending::Unstated.into(),
             phase: Phase::Opening(None),
             renewal: None,
             next_renewal: Time::ZERO,
@@ -174,23 +171,18 @@ impl Source {
         secret: Secret,
     ) -> Source {
         Source { role: Role::Filler, ..Source::new(run, input, Some(range), most_bytes, build, seed, secret) }
-            .with_claim(Resending::Forgoes)
     }
 
     /// Makes it one that takes tokens on behalf of an absent source, before a filler begins. The source stays absent.
     /// It fails if a fill is open already.
     pub fn standing_in(self) -> Source {
-        Source { role: Role::StandIn, ..self }.with_claim(Resending::Repeats)
+        Source { role: Role::StandIn, ..self }
     }
 
     /// Makes it one whose caller repeats no acknowledged token. It then opens as quickly behind any backlog. If the caller
     /// does go back, those tokens may be refused as [`Failure::Released`].
     pub fn resuming(self) -> Source {
         Source { is_resuming: true, ..self }
-    }
-
-    pub fn with_claim(self, claim: impl Into<Claim>) -> Source {
-        Source { claim: claim.into(), ..self }
     }
 
     pub fn with_earliest_rejoin(self, earliest_rejoin: u64) -> Source {
@@ -424,8 +416,8 @@ impl Source {
         {
             return Err(Failure::Fenced);
         }
-        if self.left_at.is_some() && self.come_back()? {
-            return Ok(());
+        if self.left_at.is_some() {
+            return self.come_back();
         }
         let (agent, Phase::Writing(writer)) = (&mut self.agent, &mut self.phase) else { return Ok(()) };
         if self.turn.is_outdated {

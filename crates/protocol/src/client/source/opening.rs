@@ -9,7 +9,7 @@ use super::writer::{Identity, Writer};
 use crate::failure::{Failure, find_endpoint, granted};
 use crate::model::frames::{frame_from, input_shape, source_token_bytes};
 use crate::model::view::RunId;
-use crate::wire::request::{Adoption, Reply, Request, Resending};
+use crate::wire::request::{Adoption, Reply, Request};
 
 /// The numbers are those of requests to the controller.
 pub(super) enum Phase {
@@ -70,11 +70,10 @@ impl Source {
         let input = find_endpoint("input", graph.inputs.iter().enumerate(), &self.input)?;
         let range = self.range.clone().unwrap_or_else(|| Rectangle::whole(input_shape(&graph, input)));
         let (secret, needs_jury, host) = (self.secret, !self.is_member, self.host);
-        let repeats = self.claim.resending == Resending::Repeats;
         let id = *request.get_or_insert_with(|| {
             agent.request(match self.turn.earliest.map(|token| frame_from(&graph, input, token)) {
                 Some(earliest_frame) => {
-                    Request::Succeed { run, input, range, earliest_frame, needs_jury, repeats, host, secret }
+                    Request::Succeed { run, input, range, earliest_frame, needs_jury, host, secret }
                 }
                 None => Request::Open { run, input, range, is_filler: self.role != Role::Real, secret },
             })
@@ -103,8 +102,7 @@ impl Source {
         let found = if is_first { Some(Default::default()) } else { scan.advance(agent, id, needed_from) };
         // A node that trimmed a frame says nothing of it, so our floor must be as new as theirs.
         let is_current = agent.view().marks.first_frame >= scan.first_frame;
-        let Some(Conclusion { from_frame, findings, roster, is_partial, damaged_until }) =
-            found.filter(|_| is_current)
+        let Some(Conclusion { from_frame, findings, roster, is_partial }) = found.filter(|_| is_current)
         else {
             return Ok(());
         };
@@ -120,16 +118,8 @@ impl Source {
             return Ok(());
         }
         let is_renewal = self.predecessor.is_some();
-        let adoption = Adoption {
-            found,
-            roster,
-            is_partial,
-            damaged_until,
-            claim: self.claim,
-            is_renewal,
-            needs_jury: id.has_jury,
-            host: self.host,
-        };
+        let adoption =
+            Adoption { found, roster, is_partial, is_renewal, needs_jury: id.has_jury, host: self.host };
         let request = agent.request(Request::Adopt { run, source, incarnation, adoption, secret });
         self.phase = Phase::Adopting(request, Box::new(writer));
         Ok(())

@@ -62,8 +62,6 @@ pub(super) struct Conclusion {
     pub roster: ViewVersion,
     /// Whether too few nodes answered, and the others are passed over.
     pub is_partial: bool,
-    /// The frame after the last whose damaged copy is left out, although it may have been replicated.
-    pub damaged_until: u64,
 }
 
 impl RecoveryScan {
@@ -111,8 +109,7 @@ impl RecoveryScan {
         if self.from_frame.replace(from_frame) != Some(from_frame) {
             (self.answers, self.asked) = Default::default();
         }
-        let view = agent.view().clone();
-        let is_asked = |node| roster.is_alive(node) || (can_spare_none && view.is_waited_for(node));
+        let is_asked = |node| roster.is_alive(node) || (can_spare_none && roster.is_readable(node));
         self.answers.retain(|&node, Answer { receipt, .. }| {
             let is_standing = is_asked(node) && receipt.holder == Holder { node, since: roster[node].since };
             receipt.roster > roster.changed || (receipt.roster == roster.changed && is_standing)
@@ -151,16 +148,12 @@ impl RecoveryScan {
         // An absent node could have the other copy of a damaged block, unless the two share a host.
         let has_lone = |answer: &Answer| answer.items.iter().any(|(item, _)| lone.contains(&item.label));
         let holders = self.answers.iter().filter(|(_, answer)| has_lone(answer)).map(|(&node, _)| node);
-        let were_lone = coverage.proves_unreplicated(holders);
-        let is_complete = coverage.has_heard_all() || (can_spare && were_lone);
-        let frame_after =
-            |label: &Label| if let Key::Input { frame, .. } = label.key { frame + 1 } else { 0 };
+        let is_complete = coverage.has_heard_all() || (can_spare && coverage.proves_unreplicated(holders));
         (is_complete || are_passed_over).then(|| Conclusion {
             from_frame,
             findings: self.findings(&agent.resolved, &lone),
             roster: roster.changed,
             is_partial: !is_complete,
-            damaged_until: lone.iter().filter(|_| !were_lone).map(frame_after).max().unwrap_or(0),
         })
     }
 

@@ -3,13 +3,12 @@
 use super::Source;
 use crate::Packing;
 use crate::failure::Failure;
-use crate::wire::request::Resending;
 use crate::wire::supply::{Order, OrderId, Sending, Takeover};
 
 impl Source {
-    /// Makes it wait for [`Source::assign`]. All suppliers send the same bytes for a token.
+    /// Makes it wait for [`Source::assign`].
     pub fn standing_by(self) -> Source {
-        Source { is_standby: true, ..self.resuming() }.with_claim(Resending::Repeats)
+        Source { is_standby: true, ..self.resuming() }
     }
 
     /// Whether it has dialled every node.

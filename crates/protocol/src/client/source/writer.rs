@@ -230,7 +230,7 @@ impl Writer {
         self.id.frame_of(self.cursor.max(self.extent))
     }
 
-    /// Moves `extent` on, by putting zeros in the gaps before token `until`.
+    /// Moves `extent` on, by putting zeros in the gaps of the frames that end by token `until`.
     /// Returns whether it wrote any.
     pub fn fill(&mut self, agent: &mut Agent, until: u64, max_bytes: usize) -> bool {
         let (mut has_written, first_frame) = (false, agent.view().marks.first_frame);
@@ -239,7 +239,7 @@ impl Writer {
             let (tokens, found_end) = (self.id.tokens(frame), self.found_end(frame));
             if found_end < tokens.end && frame >= first_frame {
                 self.extent = self.extent.max(found_end);
-                if found_end >= until || !self.has_room(max_bytes) {
+                if tokens.end > until || !self.has_room(max_bytes) {
                     break;
                 }
                 // Zeros must not take the place of a start that only absent nodes have. No output needs the frame.
@@ -249,31 +249,19 @@ impl Writer {
                     (self.extent, has_written) = (tokens.end, true);
                     continue;
                 }
-                let zeros = self.zeros((tokens.end.min(until) - found_end) as usize * self.id.token_bytes);
+                let zeros = self.zeros((tokens.end - found_end) as usize * self.id.token_bytes);
                 let draft = if found_end == tokens.start {
                     zeros
                 } else {
                     let Some(samples) = self.contents(agent, frame) else { break };
                     self.id.draft(Content::join(&[samples, zeros.content]))
                 };
-                self.put(&agent.resolved, frame, draft.clone());
+                self.put(&agent.resolved, frame, draft);
                 has_written = true;
-                if until < tokens.end {
-                    self.count_as_found(frame, draft.content);
-                    self.extent = until;
-                    break;
-                }
             }
             self.extent = tokens.end;
         }
         has_written
-    }
-
-    /// The caller's tokens are to be joined to this start of a frame, which has just been sent.
-    fn count_as_found(&mut self, frame: u64, content: Content) {
-        let label = self.copies.label(frame).expect("it has just been sent");
-        self.found.insert(frame, Finding { label, len: content.len(), nodes: Vec::new(), copies: 0 });
-        self.fetched.insert(frame, content);
     }
 
     /// The token after those that were found in a frame.

@@ -79,12 +79,12 @@ fn sources_bytes(view: &View) -> usize {
     view.sources.iter().map(SourceEntry::max_bytes).sum::<usize>()
         + view.turns.count() * Turns::SLICE_BYTES
         + encoded_bytes(&view.losses.given_up)
-        + encoded_bytes(&view.ends.forgone)
+        + encoded_bytes(&view.ends.resumptions)
 }
 
 /// By how many bytes that record may grow.
 pub fn room_for_losses(view: &View) -> usize {
-    let own = MAX_LOSSES_BYTES.saturating_sub(encoded_bytes(&(&view.losses.given_up, &view.ends.forgone)));
+    let own = MAX_LOSSES_BYTES.saturating_sub(encoded_bytes(&view.losses.given_up));
     own.min(MAX_SOURCES_BYTES.saturating_sub(sources_bytes(view)))
 }
 

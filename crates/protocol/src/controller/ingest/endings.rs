@@ -8,6 +8,7 @@ use super::Ingest;
 use crate::Time;
 use crate::controller::Pending;
 use crate::controller::deadlines::Cause;
+use crate::controller::losses::ends::{known_tokens, resumption};
 use crate::controller::observed::Observed;
 use crate::controller::requests::{Outcome, wait_for};
 use crate::machine::ms;
@@ -138,6 +139,17 @@ impl Ingest {
                 true => Ok(Some(false)),
                 false => refuse(acknowledged),
             };
+        }
+        if let Some(resumption) = resumption(seen, source, adoption).filter(|it| it.follows_a_loss) {
+            let known = known_tokens(seen, source);
+            if resumption.from < known {
+                return refuse(known);
+            }
+            if view.ends.awaiting_waiver().any(|it| it == source)
+                || !seen.clients_have_reported_since(*since.get_or_insert(seen.now))
+            {
+                return Ok(None);
+            }
         }
         Ok(if is_first {
             Some(true)

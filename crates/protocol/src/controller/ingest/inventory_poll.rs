@@ -14,7 +14,7 @@ use retune_graph::Rectangle;
 use super::Ingest;
 use crate::controller::Pending;
 use crate::controller::deadlines::Cause;
-use crate::controller::losses::ends::{has_lost_its_end, held_up, tokens_read};
+use crate::controller::losses::ends::{known_tokens, withheld};
 use crate::controller::observed::Observed;
 use crate::controller::requests::{Outcome, wait_for};
 use crate::machine::ms;
@@ -22,7 +22,7 @@ use crate::model::block::SourceId;
 use crate::model::coverage::Coverage;
 use crate::model::frames::{frame_tokens, frames_name, input_shape, is_region_covered};
 use crate::model::resolved_view::ResolvedRun;
-use crate::model::view::{Adopted, View, Waiver};
+use crate::model::view::{Adopted, View};
 use crate::settings::{RETRY_INTERVAL, heartbeat_interval};
 use crate::wire::inventory_poll::{Answer, Question};
 use crate::wire::request::{Reply, RequestError};
@@ -228,7 +228,7 @@ impl Ingest {
             return Some(seen.acknowledged_inputs(run));
         }
         // Until that is given up, the first gap may be a lost block.
-        held_up(seen, Waiver::Awaited).next().is_none().then_some(())?;
+        withheld(seen).next().is_none().then_some(())?;
         self.want_inventory_poll(seen, since);
         // Until the blocks of nodes that are passed over have been copied again, no other node can be spared.
         let has_single_copies = seen.view().roster.in_doubt().any(|node| seen.view().is_passed_over(node));
@@ -237,12 +237,8 @@ impl Ingest {
         };
         let inventory_poll = self.inventory_poll(seen, since).filter(is_enough)?;
         Some(seen.input_tokens(run, |source| {
-            let known = seen.acknowledged(run, source);
-            let extent = match has_lost_its_end(seen, source) {
-                true => inventory_poll.held.reach(source, tokens_read(seen, source)),
-                false => inventory_poll.extent(source, known),
-            };
-            extent.max(given_up_beyond(seen, source, known))
+            let known = known_tokens(seen, source);
+            inventory_poll.extent(source, known).max(given_up_beyond(seen, source, known))
         }))
     }
 
@@ -302,7 +298,7 @@ impl Ingest {
         if seen.now < since + INVENTORY_POLL_TIMEOUT {
             return Ok(());
         }
-        if held_up(seen, Waiver::Awaited).next().is_some() {
+        if withheld(seen).next().is_some() {
             let why = "it is not known how much input was acknowledged, since a source has gone and two disks are lost";
             return Err(format!("{why}; bring one back, or go on without them with `retune give-up`").into());
         }

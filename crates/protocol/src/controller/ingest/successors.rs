@@ -24,7 +24,6 @@ pub struct Successor {
     pub host: Option<HostId>,
     pub earliest_frame: u64,
     pub needs_jury: bool,
-    pub repeats: bool,
 }
 
 /// The first that has asked for each slice, and when the sender is to be asked again.
@@ -74,8 +73,6 @@ impl Ingest {
         let (view, run) = (seen.view(), seen.running());
         let entry = &view.sources[source];
         let taken = entry.adoptions.reach().max(entry.fills.end()).max(seen.acknowledged(run, source));
-        let unsure = view.ends.unsure.get(&source).filter(|_| !successor.repeats);
-        let taken = taken.max(unsure.map_or(0, |it| it.inherited.min(it.until)));
         let own_start = view.turns.senders(source).first().map_or(0, |sender| sender.from_frame);
         let is_possible = check_move(seen, source, successor).is_ok()
             && !view.is_handing_over(source)

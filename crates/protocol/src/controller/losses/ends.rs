@@ -1,115 +1,129 @@
-//! Decides which tokens of each source are [`Unsure`], and what its successor may do with them.
+//! Decides what a source's successor may do when no scan can prove where its predecessor stopped.
 //!
-//! A reader has had a frame only if it lay before the bound. If a scan misses it, nodes of two hosts came into doubt after
-//! that, and the commit that said so made all tokens before the bound unsure. So nothing depends on what the leader heard.
+//! Two nodes acknowledge a block, and its output can be read, before the leader hears of it. So once two hosts may have
+//! lost their disks, the end of every source that could write is [unproven](UnprovenEnd). A source that still runs proves
+//! it again by saying how far it has sent. The successor of one that has gone
+//!
+//! - goes on only with a [`Resumption`] in the view, from which any reader can tell that its tokens are void;
+//! - waits until the input is given up, if those disks are known to be lost;
+//! - and then gives no other samples to tokens that a connected reader has used, since those count as missing.
+//!
+//! A power cut looks like disks that have come back old, so it gets the first, which costs nothing if no block is lost.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use retune_compiler::NodeId;
 
+use super::has_unreadable_copies;
+use crate::ViewVersion;
 use crate::controller::ingest::sources::credible;
 use crate::controller::observed::Observed;
 use crate::model::block::SourceId;
 use crate::model::frames::{frame_of, frame_tokens};
 use crate::model::touches::tokens_used;
-use crate::model::view::{Adopted, Unsure, Waiver};
+use crate::model::view::{Adopted, Member, Resumption, SourceEntry, State, UnprovenEnd, Waiver};
 use crate::wire::report::{ClientReport, SourceReport};
-use crate::wire::request::{Adoption, RequestError, Resending};
+use crate::wire::request::Adoption;
 
-fn frame_start(seen: Observed, source: SourceId, frame: u64) -> u64 {
-    frame_tokens(&seen.running().graph, seen.view().sources[source].input, frame).start
-}
+/// How far each running source said that it had sent, when it first knew that its end was unproven.
+#[derive(Default)]
+pub struct SentTokens(BTreeMap<(SourceId, ViewVersion), u64>);
 
-/// The list of unsure tokens, now that one more node is in doubt.
-pub fn after_new_doubt(seen: Observed) -> BTreeMap<SourceId, Unsure> {
-    let (view, mut all) = (seen.view(), seen.view().ends.unsure.clone());
-    let Some(run) = seen.log.draft.run.as_ref().filter(|_| !view.can_spare(view.roster.in_doubt())) else {
-        return all;
-    };
-    for (source, entry) in view.sources.iter().enumerate().filter(|(_, it)| it.may_have_untold_tokens()) {
-        // While a fill is open, only its zeros are sent.
-        let last = if entry.fills.open_from().is_some() { view.marks.live_frame } else { u64::MAX };
-        let unsure = all.entry(source).or_default();
-        unsure.until = unsure.until.max(frame_start(seen, source, view.reach(&run.graph).min(last)));
-        unsure.since = seen.log.next();
-        if unsure.waiver == Waiver::Given {
-            unsure.waiver = Waiver::Unasked;
+impl SentTokens {
+    /// The sources that have had all of that acknowledged, each with its tokens. Any later loss of those shows as missing.
+    pub fn proven(&mut self, seen: Observed) -> Vec<(SourceId, u64)> {
+        let (view, run) = (seen.view(), seen.running());
+        let unproven = &view.ends.unproven;
+        self.0.retain(|(source, since), _| unproven.get(source).is_some_and(|end| end.since == *since));
+        for client in seen.progress.clients().values().filter(|_| !unproven.is_empty()) {
+            if let ClientReport::Source(report) = &client.report
+                && let Some(end) = unproven.get(&report.source).filter(|end| end.since <= client.version)
+                && report.run == run.id
+                && view.sources[report.source].is_decided()
+                && let Some(turn) = view.turn_in(report.source, report.incarnation, report.secret)
+                && turn.frames.end == u64::MAX
+                && let Some(sent) = report.sent
+            {
+                self.0.entry((report.source, end.since)).or_insert(sent);
+            }
         }
+        let proven = self.0.iter().filter_map(|(&(source, _), &sent)| {
+            let acknowledged = seen.acknowledged(run, source);
+            (acknowledged >= sent.max(view.sources[source].adoptions.reach()))
+                .then_some((source, acknowledged))
+        });
+        proven.collect()
     }
-    all
 }
 
-/// Whether the nodes in doubt for which `is_lost` holds, and those passed over, can have had both copies of a block.
-fn can_take_a_pair(seen: Observed, is_lost: impl Fn(NodeId) -> bool) -> bool {
-    let view = seen.view();
-    !view.can_spare(view.roster.in_doubt().filter(|&node| is_lost(node) || view.is_passed_over(node)))
+fn may_have_lost_its_disk(seen: Observed, node: NodeId) -> bool {
+    seen.view().roster[node].doubt.is_some_and(|doubt| doubt.has_restarted)
+        || seen.view().is_passed_over(node)
 }
 
-/// The waiver that successors need, now that a node has restarted without proof of its disk. `None` if it can be spared.
+/// Whether the nodes for which `is_lost` holds can have had both copies of a block.
+fn can_take_a_pair(seen: Observed, is_lost: impl Fn(NodeId, &Member) -> bool) -> bool {
+    let lost = seen.view().roster.iter().filter(|&(node, member)| is_lost(node, member));
+    !seen.view().can_spare(lost.map(|(node, _)| node))
+}
+
+/// The waiver that sources need, now that a node has restarted without proof of its disk. `None` if it can be spared.
 pub fn waiver_after_restart(seen: Observed, restarted: NodeId) -> Option<Waiver> {
-    let (roster, emptied) = (&seen.view().roster, &seen.view().ends.emptied);
-    let is_loss = emptied.contains(&restarted) && can_take_a_pair(seen, |node| emptied.contains(&node));
-    can_take_a_pair(seen, |node| roster[node].doubt.is_some_and(|doubt| doubt.has_restarted))
-        .then_some(if is_loss { Waiver::Awaited } else { Waiver::Unasked })
+    let emptied = &seen.view().ends.emptied;
+    let is_known_lost = |node, _: &Member| {
+        may_have_lost_its_disk(seen, node) && (emptied.contains(&node) || seen.view().is_passed_over(node))
+    };
+    let is_loss = emptied.contains(&restarted) && can_take_a_pair(seen, is_known_lost);
+    can_take_a_pair(seen, |node, _| may_have_lost_its_disk(seen, node)).then_some(if is_loss {
+        Waiver::Awaited
+    } else {
+        Waiver::Needless
+    })
 }
 
-/// The last sender of each source that is heard from: whether it knows of the latest doubts, and how far it has sent.
-pub fn senders(seen: Observed) -> BTreeMap<SourceId, (bool, u64)> {
-    let view = seen.view();
-    let clients = seen.progress.clients().values().filter(|_| !view.ends.unsure.is_empty());
-    let heard = clients.filter(|client| seen.now < client.heard + crate::settings::CONTACT_TIMEOUT);
-    let words = heard.filter_map(|client| {
-        let ClientReport::Source(report) = &client.report else { return None };
-        let unsure = view.ends.unsure.get(&report.source).filter(|_| view.run_id() == Some(report.run))?;
-        let turn = view.turn_in(report.source, report.incarnation, report.secret)?;
-        let is_last = view.sources[report.source].is_decided() && turn.frames.end == u64::MAX;
-        Some((report.source, (client.version >= unsure.since, report.sent.filter(|_| is_last)?)))
-    });
-    words.collect()
-}
-
-/// The list without what the nodes have proved since, or the senders have ruled out.
-pub fn narrowed(seen: Observed) -> BTreeMap<SourceId, Unsure> {
-    let (view, senders, mut all) = (seen.view(), senders(seen), seen.view().ends.unsure.clone());
-    let are_doubts_over = !all.is_empty() && view.can_spare(view.roster.in_doubt());
-    for (&source, unsure) in &mut all {
-        let entry = &view.sources[source];
-        let sent = match senders.get(&source) {
-            _ if are_doubts_over && !unsure.is_lasting => 0,
-            _ if entry.has_left() => entry.acknowledged,
-            Some(&(true, sent)) => sent.max(entry.adoptions.reach()),
-            _ => u64::MAX,
-        };
-        let end = entry.end.unwrap_or(u64::MAX).min(view.input_end(entry.input));
-        unsure.until = unsure.until.min(sent.max(unsure.inherited)).min(end);
+/// The list of unproven ends, with every source that may have written more than the view says.
+pub fn with_all_writers(seen: Observed, waiver: Waiver) -> BTreeMap<SourceId, UnprovenEnd> {
+    let (view, mut unproven) = (seen.view(), seen.view().ends.unproven.clone());
+    for (source, _) in view.sources.iter().enumerate().filter(|(_, entry)| entry.may_have_untold_tokens()) {
+        let waiver = unproven.get(&source).map_or(waiver, |old| old.waiver.max(waiver));
+        unproven.insert(source, UnprovenEnd { since: seen.log.next(), waiver });
     }
-    all
+    unproven
 }
 
-/// Whether its newest incarnation is heard from, and may write or is only renewing itself.
-pub fn is_running(seen: Observed, source: SourceId) -> bool {
-    let newest = (source, seen.view().sources[source].incarnation);
-    let is_it = |it: &SourceReport| (it.source, it.incarnation) == newest && it.sent.is_some();
-    seen.clients().any(|it| matches!(it, ClientReport::Source(it) if is_it(it)))
+/// Whether no incarnation that may write is heard from.
+pub fn has_gone(seen: Observed, source: SourceId) -> bool {
+    let is_heard = seen.clients().any(|it| matches!(it, ClientReport::Source(it) if it.source == source));
+    let entry = &seen.view().sources[source];
+    entry.may_have_untold_tokens() && !(is_heard && entry.is_decided())
 }
 
-/// The sources that have gone, and whose successors need the input to be given up at least as much as this says.
-pub fn held_up(seen: Observed<'_>, least: Waiver) -> impl Iterator<Item = SourceId> {
-    let waiting = seen.view().ends.unsure.iter().filter(move |(_, unsure)| unsure.waiver >= least);
-    waiting.map(|(&source, _)| source).filter(move |&source| !is_running(seen, source))
+/// The sources whose successors wait for the input to be given up.
+pub fn withheld(seen: Observed<'_>) -> impl Iterator<Item = SourceId> {
+    // One that is renewing itself has yet to adopt, but is no successor.
+    let is_running = move |source: SourceId| {
+        let newest = (source, seen.view().sources[source].incarnation);
+        let is_it = |it: &SourceReport| (it.source, it.incarnation) == newest && it.sent.is_some();
+        seen.clients().any(|it| matches!(it, ClientReport::Source(it) if is_it(it)))
+    };
+    seen.view().ends.awaiting_waiver().filter(move |&source| !is_running(source))
 }
 
-/// Whether a source has gone with nodes that are known to be lost, so that a gap in what it sent may be a lost block.
-pub fn has_lost_its_end(seen: Observed, source: SourceId) -> bool {
-    let is_known = |it: &Unsure| it.is_cut_off || it.waiver == Waiver::Given;
-    seen.view().ends.unsure.get(&source).is_some_and(is_known) && !is_running(seen, source)
-}
-
-/// The unsure tokens of a source that a connected reader has had outputs of. It may lie, so no removal waits for others.
-pub fn tokens_read(seen: Observed, source: SourceId) -> u64 {
+/// The tokens of a source that are known to have been on two nodes: by its own word, or if it has gone with two disks,
+/// because a connected reader has their outputs. A reader may lie, so its word counts no more widely than that.
+pub fn known_tokens(seen: Observed, source: SourceId) -> u64 {
     let (run, entry) = (seen.running(), &seen.view().sources[source]);
     let acknowledged = seen.acknowledged(run, source);
+    let is_lost = |node, member: &Member| {
+        member.doubt.is_some() && (member.state == State::Down || seen.view().ends.emptied.contains(&node))
+    };
+    let follows_a_loss = || {
+        seen.view().ends.unproven.get(&source).is_some_and(|end| end.waiver > Waiver::Needless)
+            || can_take_a_pair(seen, is_lost)
+    };
+    if !has_gone(seen, source) || !follows_a_loss() {
+        return acknowledged;
+    }
     let used = seen.connected_consumers().filter_map(|(reader, stream)| {
         let subscription = seen
             .view()
@@ -120,84 +134,36 @@ pub fn tokens_read(seen: Observed, source: SourceId) -> u64 {
         // One that began beyond a gap says nothing of that gap.
         (used(reader.start) <= acknowledged).then(|| used(reader.delivered))
     });
-    let possible = seen.view().ends.unsure.get(&source).map_or(0, |it| it.until).min(credible(seen, source));
+    let possible = run.graph.input_before(entry.input, seen.view().marks.limit).min(credible(seen, source));
     used.filter(|&tokens| tokens <= possible).fold(acknowledged, u64::max)
 }
 
-/// What an adoption does with the unsure tokens of its source.
-pub struct Succession {
-    /// The record from now on.
-    pub unsure: Unsure,
-    /// Those that become zeros.
-    pub forgone: Vec<Range<u64>>,
-    /// Whether its scan may have missed blocks that were on two nodes.
-    pub overrules: bool,
-    pub hindrance: Option<Hindrance>,
-}
-
-pub enum Hindrance {
-    /// Two disks are lost, and may yet be brought back.
-    Loss,
-    /// A plain source cannot go on unless they are given up.
-    NoWaiver(RequestError),
-    /// A gateway must first look at its clock.
-    NoClock(RequestError),
-}
-
-/// `None` if none are unsure, or the client is its own successor and so still has all that was not acknowledged.
-pub fn succession(seen: Observed, source: SourceId, adoption: &Adoption) -> Option<Succession> {
-    let Adoption { ref found, claim, damaged_until, is_partial, is_renewal, .. } = *adoption;
-    let (view, entry) = (seen.view(), &seen.view().sources[source]);
-    let old = view.ends.unsure.get(&source).copied();
-    let overrules = old.is_some_and(|it| it.is_lasting) || is_partial || damaged_until > 0;
-    if is_renewal || !(old.is_some() || overrules) {
-        return None;
-    }
-    let old = old.unwrap_or_default();
-    // The scan has heard enough of the nodes that are in doubt, unless their disks are.
-    let doubted = if old.is_lasting { old.until } else { old.inherited.min(old.until) };
-    let damaged = frame_start(seen, source, damaged_until.min(view.reach(&seen.running().graph)));
-    let mut until = doubted.max(damaged).min(claim.end).min(view.input_end(entry.input));
-    let mut lacks_clock = false;
-    if let (Resending::Clocked(reading), false) = (claim.resending, old.is_cut_off) {
-        match reading.filter(|it| it.as_of >= old.since) {
-            Some(reading) => until = until.min(reading.token).max(damaged.min(until)),
-            None => lacks_clock = true,
+/// The first token to which a successor can give new samples. It must repeat what it found, and what is given up is zeros.
+fn first_open_token(seen: Observed, source: SourceId, entry: &SourceEntry, found: &Adopted) -> u64 {
+    let (graph, mut token) = (&seen.running().graph, found.extent);
+    loop {
+        token = found.first_missing(token);
+        let frame = frame_of(graph, entry.input, token);
+        if !seen.view().losses.is_given_up(source, frame) {
+            return token;
         }
+        token = frame_tokens(graph, entry.input, frame).end;
     }
-    let zeros =
-        entry.fills.open_from().map_or(0, |from| from.max(frame_start(seen, source, view.marks.live_frame)));
-    let repeats = claim.resending == Resending::Repeats;
-    // Whoever takes a slice over writes zeros in all gaps before the end of its last fill.
-    let forgone = unfound(seen, source, found, if repeats { until.min(entry.fills.end()) } else { until });
-    let rejoin_at = if repeats { until.min(zeros) } else { until };
-    let lengthens_fill = zeros > 0 && rejoin_at > zeros.max(found.reach());
-    let refusal = RequestError::Unsure { first: found.extent, end: until, since: old.since };
-    let hindrance = match claim.resending {
-        _ if old.waiver == Waiver::Awaited && until > found.extent => Some(Hindrance::Loss),
-        _ if forgone.is_empty() && !lengthens_fill => None,
-        Resending::Unstated if old.waiver != Waiver::Given => Some(Hindrance::NoWaiver(refusal)),
-        _ => lacks_clock.then_some(Hindrance::NoClock(refusal)),
-    };
-    let waiver = if old.waiver == Waiver::Given { Waiver::Given } else { Waiver::Unasked };
-    let unsure = Unsure { until, inherited: until, is_lasting: false, waiver, rejoin_at, ..old };
-    Some(Succession { unsure, forgone, overrules, hindrance })
 }
 
-/// The tokens before `until` that a scan has not found, and that are not zeros already.
-fn unfound(seen: Observed, source: SourceId, found: &Adopted, until: u64) -> Vec<Range<u64>> {
-    let (view, graph, entry) = (seen.view(), &seen.running().graph, &seen.view().sources[source]);
-    let given_up = view.losses.given_up.iter().flat_map(|loss| loss.blocks.stretches());
-    let first_frame = frame_of(graph, entry.input, found.extent);
-    let given_up = given_up.filter(|(other, frames)| *other == source && frames.end > first_frame);
-    let given_up =
-        given_up.map(|(_, it)| frame_start(seen, source, it.start)..frame_start(seen, source, it.end));
-    let mut taken = Vec::from_iter(found.strays.iter().cloned().chain(entry.fills.ranges()).chain(given_up));
-    taken.sort_by_key(|tokens| tokens.start);
-    let (mut gaps, mut start) = (Vec::new(), found.extent);
-    for tokens in taken.into_iter().chain(std::iter::once(until..until)) {
-        gaps.extend(Some(start..tokens.start.min(until)).filter(|gap| !gap.is_empty()));
-        start = start.max(tokens.end);
-    }
-    gaps
+/// What the view must say if this adoption goes ahead. `None` if the scan has proved the end, or the client is its own
+/// successor and so still has all that was not acknowledged.
+pub fn resumption(seen: Observed, source: SourceId, adoption: &Adoption) -> Option<Resumption> {
+    let (view, entry) = (seen.view(), &seen.view().sources[source]);
+    let waiver = view.ends.unproven.get(&source).map(|end| end.waiver);
+    let is_damaged =
+        |node, _: &Member| may_have_lost_its_disk(seen, node) || has_unreadable_copies(seen, node);
+    let is_unproven = waiver.is_some() || adoption.is_partial || can_take_a_pair(seen, is_damaged);
+    (is_unproven && !adoption.is_renewal && entry.may_have_untold_tokens()).then(|| Resumption {
+        version: seen.log.next(),
+        source,
+        from: first_open_token(seen, source, entry, &adoption.found),
+        limit: view.marks.limit,
+        follows_a_loss: waiver > Some(Waiver::Needless) || adoption.is_partial,
+    })
 }

@@ -13,20 +13,21 @@ use retune_compiler::NodeId;
 use retune_graph::Position;
 
 use self::census::Census;
-use self::ends::{held_up, senders};
+use self::ends::{SentTokens, has_gone, known_tokens, withheld};
 use self::survey::{Thing, absent_nodes, has_snapshot};
+use crate::controller::ingest::sources::UNREPORTED_FRAMES;
 use crate::controller::observed::Observed;
 use crate::machine::ms;
 use crate::model::block::SourceId;
-use crate::model::frames::{first_frame_needed, frame_from};
-use crate::model::view::{Blocks, Loss, TableEntry, Waiver};
-use crate::wire::status::{LossStatus, Missing, MissingTable, UnsureInput};
+use crate::model::frames::{first_frame_needed, frame_tokens};
+use crate::model::view::{Blocks, Loss, TableEntry};
+use crate::wire::status::{LossStatus, Missing, MissingTable, SourceEnd};
 use crate::wire::survey::{Answer, Question};
 use crate::{Link, Time};
 
 /// The names of the suspects may take this much of the view. Any further ones go unnamed.
 const MAX_SUSPECTS_BYTES: usize = 1024;
-/// A new leader gives nothing up for this long while a source has yet to say how far it has sent.
+/// A new leader gives nothing up for this long while a reader has yet to say how far it has got.
 const RECONNECT_GRACE: Time = ms(3000);
 
 /// What this leader has found out about lost input.
@@ -38,6 +39,9 @@ pub struct LossWatch {
     /// Since when the time of something has been up.
     overdue_since: Option<Time>,
     grace_ends: Time,
+    /// The frame after the last that a connected reader had output of, when input was last given up.
+    read_until: u64,
+    pub sent: SentTokens,
 }
 
 /// What one `give-up` takes.
@@ -46,7 +50,7 @@ pub struct Sacrifice {
     pub loss: Option<Loss>,
     /// The nodes for which sources are to wait no longer.
     pub nodes: Vec<NodeId>,
-    /// The sources whose successors may go on without their unsure tokens.
+    /// The sources whose successors may go on from an unproven end.
     pub ends: Vec<SourceId>,
 }
 
@@ -75,13 +79,14 @@ impl LossWatch {
     /// Returns the suspects that the view is to list. Call with every tick, before doubts are cleared.
     pub fn suspects(&mut self, seen: Observed) -> Vec<String> {
         let (view, found, may_have_lost) = (seen.view(), &self.census.confirmed, may_have_lost(seen));
-        let is_any_lasting = || view.ends.unsure.values().any(|it| it.is_lasting);
         let mut names = view.losses.suspects.clone();
         if !found.is_clear() && names.is_empty() {
             names.clone_from(&self.last_suspects);
         }
         if found.is_clear() && !may_have_lost {
-            let is_settled = self.census.is_current(seen) && found.unknown.is_empty() && !is_any_lasting();
+            // A gap may be a block that was stored out of order. It shows as missing only once those before it are stored.
+            let is_settled =
+                self.census.is_current(seen) && found.gaps.is_empty() && found.unknown.is_empty();
             return if is_settled { Vec::new() } else { names };
         }
         let is_suspect = |node| view.roster[node].doubt.is_some() || has_unreadable_copies(seen, node);
@@ -105,10 +110,13 @@ impl LossWatch {
         self.census.hear(node, answer);
     }
 
-    /// Whether the census has been taken anew from `since` on, and the sources have had time to find this leader.
+    /// Whether the census has been taken anew from `since` on, and with all that readers have told.
     pub fn is_informed_since(&mut self, seen: Observed, since: Time) -> bool {
+        let are_readers_heard = || seen.view().subscriptions.iter().all(|it| seen.consumer_of(it).is_some());
+        let is_surveyed = |(source, &known)| !has_gone(seen, source) || known_tokens(seen, source) <= known;
         self.census.is_fresh(seen, since)
-            && (seen.now >= self.grace_ends || senders(seen).len() == seen.view().ends.unsure.len())
+            && (seen.now >= self.grace_ends || are_readers_heard())
+            && self.census.confirmed.known.iter().enumerate().all(is_surveyed)
     }
 
     /// Whether the nodes that answer have all that any output needs.
@@ -151,10 +159,9 @@ impl LossWatch {
     pub fn overdue(&mut self, seen: Observed) -> Option<Sacrifice> {
         let (view, missed_by) = (seen.view(), seen.now.checked_sub(seen.view().losses.give_up_after?)?);
         let is_scanning = view.sources.iter().any(|it| it.adoptions.latest().is_some() && !it.is_decided());
-        let is_source_held =
-            (is_scanning && may_have_lost(seen)) || held_up(seen, Waiver::Asked).next().is_some();
+        let is_source_held = (is_scanning && may_have_lost(seen)) || withheld(seen).next().is_some();
         let due = |watch: &LossWatch, missed_by| {
-            let sacrifice = watch.sacrifice(seen, Some(missed_by));
+            let sacrifice = watch.sacrifice(seen, missed_by);
             let is_output_held = watch.needed(seen).any(|thing| watch.was_missed_by(thing, missed_by));
             (is_output_held || (is_source_held && !sacrifice.is_empty())).then_some(sacrifice)
         };
@@ -172,29 +179,36 @@ impl LossWatch {
         self.census.missed_since(thing).is_some_and(|since| since <= time)
     }
 
-    /// What there is to give up, of the things that were first missed by that time. With none, the operator asks.
-    pub fn sacrifice(&self, seen: Observed, missed_by: Option<Time>) -> Sacrifice {
-        let (view, graph) = (seen.view(), &seen.running().graph);
-        let is_due = |thing| missed_by.is_none_or(|time| self.was_missed_by(thing, time));
+    /// What there is to give up, of the things that were first missed by that time.
+    pub fn sacrifice(&self, seen: Observed, missed_by: Time) -> Sacrifice {
+        let (view, graph, found) = (seen.view(), &seen.running().graph, &self.census.confirmed);
+        let is_due = |thing| self.was_missed_by(thing, missed_by);
         let (floor, needed) = (view.marks.floor, first_frame_needed(graph, view.marks.floor));
-        let may_matter = may_have_lost(seen) || !self.census.confirmed.is_clear();
+        // After a power cut that one machine does not survive, all are in doubt, but the others still have everything.
+        let down = view.roster.in_doubt().filter(|&node| !view.roster.is_alive(node));
+        let has_lost_a_pair =
+            !found.missing.is_empty() || !view.can_spare(down) || withheld(seen).next().is_some();
+        let unknown = (0..found.reach.len()).flat_map(|source| {
+            let frames = self.possibly_acknowledged(seen, source, has_lost_a_pair);
+            frames.into_iter().map(move |frame| (source, frame))
+        });
+        let mut unknown = Vec::from_iter(
+            unknown.filter(|&(source, frame)| frame >= needed && !view.losses.is_given_up(source, frame)),
+        );
+        let may_matter = may_have_lost(seen) || !found.is_clear();
         let mut nodes = Vec::from_iter(absent_nodes(seen).filter(|_| may_matter));
-        // A scan waits for all of them or for none.
-        if !nodes.iter().all(|&node| is_due(Thing::Node(node))) {
-            nodes.clear();
-        }
-        let lacks_waiver = |source: &SourceId| {
-            let unsure = view.ends.unsure[source];
-            unsure.waiver != Waiver::Given && (unsure.is_lasting || unsure.inherited > 0)
+        let mut ends = Vec::from_iter(view.ends.awaiting_waiver());
+        // A successor may write whatever is not given up when its wait ends, so these go together.
+        let is_young = |&(source, frame): &(SourceId, u64)| {
+            self.census.missed_since(Thing::Block(source, frame)).is_some_and(|since| since > missed_by)
         };
-        let ends = held_up(seen, Waiver::Unasked)
-            .filter(lacks_waiver)
-            .filter(|&it| is_due(Thing::End(it)))
-            .collect();
-        let blocks: Blocks = self
-            .missing_from(seen, needed)
-            .filter(|&(source, frame)| is_due(Thing::Block(source, frame)))
-            .collect();
+        let mut waits = nodes.iter().copied().map(Thing::Node).chain(ends.iter().copied().map(Thing::End));
+        if !waits.all(is_due) || unknown.iter().any(is_young) {
+            (nodes, ends, unknown) = Default::default();
+        }
+        let missing =
+            self.missing_from(seen, needed).filter(|&(source, frame)| is_due(Thing::Block(source, frame)));
+        let blocks = Blocks::from_iter(missing.chain(unknown));
         // The snapshot has taken in the real samples of such a frame, and no input could give bits that come of both.
         let is_behind_snapshot = !blocks.is_empty() && blocks.span().start * graph.frame < floor.0;
         let restarts = (self.lacks_snapshot(seen) && is_due(Thing::Snapshot))
@@ -211,17 +225,37 @@ impl LossWatch {
         Sacrifice { loss, nodes, ends }
     }
 
+    /// The frames that a source which has gone is known to have sent, and that no node has. They may have been acknowledged
+    /// and read. Unless a pair is lost, they are only those that the last recovery scan found.
+    fn possibly_acknowledged(&self, seen: Observed, source: SourceId, has_lost_a_pair: bool) -> Vec<u64> {
+        let (run, entry) = (seen.running(), &seen.view().sources[source]);
+        if !has_gone(seen, source) {
+            return Vec::new();
+        }
+        let tokens = |frame: u64| frame_tokens(&run.graph, entry.input, frame);
+        let was_found = |frame| entry.adoptions.found_until(tokens(frame).start) > tokens(frame).start;
+        let gaps =
+            self.census.confirmed.gaps.blocks().filter(|&(other, _)| other == source).map(|(_, frame)| frame);
+        let scanned = (self.census.confirmed.reach[source]..)
+            .take_while(|&it| tokens(it).start < entry.adoptions.reach());
+        let frames =
+            gaps.filter(|&it| has_lost_a_pair || was_found(it)).chain(scanned.filter(|&it| was_found(it)));
+        frames
+            .filter(|&it| !tokens(it).is_empty() && tokens(it).start < run.bounds.ends[entry.input])
+            .collect()
+    }
+
     /// For `status`.
     pub fn missing(&self, seen: Observed) -> Option<Missing> {
         let view = seen.view();
         let blocks = Blocks::from_iter(self.missing_from(seen, view.marks.first_frame));
-        let ends = held_up(seen, Waiver::Asked).map(Thing::End);
+        let ends = withheld(seen).map(Thing::End);
         let waits =
             Vec::from_iter(self.needed(seen).chain(ends).map(|thing| self.census.missed_since(thing)));
         let first = waits.iter().map(|since| since.unwrap_or(seen.now)).min();
         let left =
             first.zip(view.losses.give_up_after).map(|(since, wait)| (since + wait).saturating_sub(seen.now));
-        let unsure = held_up(seen, Waiver::Asked).map(|source| UnsureInput::of(&seen.log.draft, source));
+        let unproven = withheld(seen).map(|it| SourceEnd::of(&seen.log.draft, it, known_tokens(seen, it)));
         let tables =
             Vec::from_iter(self.missing_tables(seen).map(|it| MissingTable::of(&seen.log.draft, it)));
         let holds_up_output = !waits.is_empty() || !tables.is_empty();
@@ -230,32 +264,58 @@ impl LossWatch {
             input: LossStatus::input_of(&seen.log.draft, &blocks),
             snapshot: self.lacks_snapshot(seen).then_some(view.marks.floor.0),
             tables,
-            unsure: unsure.collect(),
+            unproven: unproven.collect(),
             holds_up_output,
             can_be_given_up: !waits.is_empty(),
             give_up_in_seconds: left.map(|left| left.as_secs_f64()),
         })
     }
 
+    /// Call as input is given up. Nodes that are lost may have fed a reader from blocks that no other node has seen.
+    pub fn note_readers(&mut self, seen: Observed) {
+        let (run, readers) =
+            (seen.running(), seen.connected_consumers().filter(|(it, _)| it.delivered > it.start));
+        let frames = readers
+            .map(|(it, stream)| run.graph.position_of(stream, it.delivered - 1).0 / run.graph.frame + 1);
+        let credible = seen.newest_frame(run) + UNREPORTED_FRAMES;
+        self.read_until = frames.filter(|&frames| frames <= credible).fold(self.read_until, u64::max);
+    }
+
     /// How far tasks can have got with the real samples of the losses that are still open, once every live node has said.
-    ///
-    /// Nodes that are lost may have run on unseen, but only with tokens that were unsure when they went.
     pub fn exposed_until(&self, seen: Observed) -> Option<Position> {
-        let (view, graph) = (seen.view(), &seen.running().graph);
+        let view = seen.view();
         let open = view.losses.given_up.iter().filter(|loss| loss.exposed_until.is_none());
         let version = open.clone().next_back()?.version.max(view.roster.changed);
+        let frame = seen.running().graph.frame;
         let mut frames =
-            open.clone().map(|it| it.blocks.span().end.max(it.floor.0 / graph.frame + 1)).max()?;
-        // Forgone tokens have an end of their own, which their source may yet lower.
-        if !open.clone().all(Loss::is_empty) {
-            senders(seen).values().all(|&(is_informed, _)| is_informed).then_some(())?;
-            let unsure = view.ends.unsure.iter();
-            let ends = unsure.map(|(&source, it)| frame_from(graph, view.sources[source].input, it.until));
-            frames = ends.fold(frames.max(view.ends.settled_until), u64::max);
-        }
+            open.map(|loss| loss.blocks.span().end.max(loss.floor.0 / frame + 1)).max()?.max(self.read_until);
         for node in view.roster.alive() {
             frames = frames.max(seen.report(node).filter(|report| report.version >= version)?.exposed_until);
         }
-        Some(Position(frames.saturating_mul(graph.frame)))
+        Some(Position(frames.saturating_mul(frame)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::controller::observed::Scene;
+    use crate::fixture::{FRAME, view_with_sources};
+    use crate::model::view::Adopted;
+    use crate::{Incarnation, ViewVersion};
+
+    #[test]
+    fn frames_that_only_an_adoption_tells_of_are_given_up() {
+        let mut view = view_with_sources(1, 100);
+        let found = Adopted {
+            from: 0,
+            extent: 2 * FRAME,
+            strays: Vec::from_iter(std::iter::once(4 * FRAME..5 * FRAME)),
+        };
+        view.sources.edit(ViewVersion(1))[0].adoptions.push(Incarnation(2), found);
+        let mut watch = LossWatch::default();
+        watch.census.confirmed.reach = vec![0];
+        let loss = watch.sacrifice(Scene::new(view).seen(), Time::ZERO).loss;
+        assert!(loss.unwrap().blocks.stretches().eq([(0, 0..2), (0, 4..5)]));
     }
 }

@@ -4,13 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use retune_compiler::NodeId;
 
-use super::ends::held_up;
-use super::has_unreadable_copies;
+use super::ends::known_tokens;
 use crate::controller::observed::Observed;
 use crate::model::block::{Hash, SourceId};
-use crate::model::frames::{frame_from, frame_tokens};
+use crate::model::frames::{frame_of, frame_tokens};
 use crate::model::resolved_view::ResolvedRun;
-use crate::model::view::{Blocks, Waiver};
+use crate::model::view::Blocks;
 use crate::settings::RETRY_INTERVAL;
 use crate::wire::report::NodeReport;
 use crate::wire::survey::{Answer, PAGE_BITS, Question};
@@ -39,8 +38,11 @@ pub(super) struct Survey {
     /// The nodes that have yet to answer for this page, and when each is to be asked.
     unheard: BTreeMap<NodeId, Time>,
     held: Vec<u8>,
-    /// The blocks that no node has shown.
+    /// What no node has shown: blocks that were acknowledged, and later ones.
     missing: Vec<(SourceId, u64)>,
+    gaps: Vec<(SourceId, u64)>,
+    /// For each source, the frame after the last that is acknowledged or has been shown.
+    reach: Vec<u64>,
 }
 
 /// What one survey, or two in a row, have not found on any node.
@@ -50,6 +52,11 @@ pub(super) struct Findings {
     pub began: Time,
     /// Blocks that are known to have been acknowledged.
     pub missing: Blocks,
+    /// Later blocks that others follow. If their source has gone, it may never have told of their acknowledgement.
+    pub gaps: Blocks,
+    pub reach: Vec<u64>,
+    /// For each source, the tokens that were looked for.
+    pub known: Vec<u64>,
     /// All that is no block, and those of which some node has yet to say.
     pub others: BTreeSet<Thing>,
     pub unknown: Vec<Thing>,
@@ -58,17 +65,20 @@ pub(super) struct Findings {
 impl Findings {
     /// A block that moves from one node to another can escape one survey.
     pub fn confirmed_by(&self, later: &Findings) -> Findings {
-        let is_in_both = |&(source, frame): &(SourceId, u64)| self.missing.contains(source, frame);
+        let is_in_both = |&(source, frame): &(SourceId, u64)| {
+            self.missing.contains(source, frame) || self.gaps.contains(source, frame)
+        };
         Findings {
             began: self.began,
             missing: later.missing.blocks().filter(is_in_both).collect(),
+            gaps: later.gaps.blocks().filter(is_in_both).collect(),
             others: &self.others & &later.others,
             ..later.clone()
         }
     }
 
     pub fn missed(&self) -> impl Iterator<Item = Thing> {
-        let blocks = self.missing.blocks();
+        let blocks = self.missing.blocks().chain(self.gaps.blocks());
         blocks.map(|(source, frame)| Thing::Block(source, frame)).chain(self.others.iter().copied())
     }
 
@@ -85,19 +95,21 @@ impl Findings {
 impl Survey {
     pub fn new(seen: Observed, run: &ResolvedRun) -> Survey {
         let view = seen.view();
-        let known = Vec::from_iter((0..view.sources.len()).map(|source| seen.acknowledged(run, source)));
-        let ends = view.sources.iter().zip(&known);
-        let end =
-            ends.map(|(it, &known)| frame_from(&run.graph, it.input, known.max(it.adoptions.reach()))).max();
+        let known = Vec::from_iter((0..view.sources.len()).map(|source| known_tokens(seen, source)));
+        let reach = Vec::from_iter(view.sources.iter().zip(&known).map(|(entry, known)| {
+            known.checked_sub(1).map_or(0, |last| frame_of(&run.graph, entry.input, last) + 1)
+        }));
         let (version, first) = (view.routing().max(seen.log.term_began), view.marks.first_frame);
         let mut survey = Survey {
             question: Question { began: seen.now, run: run.id, version, frames: first..first, known },
             roster: view.roster.changed,
             pages: 0,
-            end: end.unwrap_or(0).max(first + 1),
+            end: reach.iter().copied().fold(seen.newest_frame(run) + 1, u64::max),
             unheard: BTreeMap::new(),
             held: Vec::new(),
             missing: Vec::new(),
+            gaps: Vec::new(),
+            reach,
         };
         survey.begin_page(seen);
         survey
@@ -140,19 +152,17 @@ impl Survey {
         }
         // A node may have freed the frames that our own floor has passed since.
         let frames = self.question.frames.start.max(view.marks.first_frame)..self.question.frames.end;
-        // A source cannot go on while all copies of a block that it has found are damaged, acknowledged or not.
-        let is_damaged = view.roster.alive().any(|node| has_unreadable_copies(seen, node));
         for (source, (entry, &known)) in view.sources.iter().zip(&self.question.known).enumerate() {
             for frame in frames.clone() {
                 let (byte, bit) = self.question.place(source, frame);
-                if self.held[byte] & bit == 0
-                    && let tokens = frame_tokens(&run.graph, entry.input, frame)
+                if self.held[byte] & bit != 0 {
+                    self.reach[source] = self.reach[source].max(frame + 1);
+                } else if let tokens = frame_tokens(&run.graph, entry.input, frame)
                     && !tokens.is_empty()
-                    && (tokens.start < known
-                        || (is_damaged && entry.adoptions.found_until(tokens.start) >= tokens.end))
                     && !view.losses.is_given_up(source, frame)
                 {
-                    self.missing.push((source, frame));
+                    if tokens.start < known { &mut self.missing } else { &mut self.gaps }
+                        .push((source, frame));
                 }
             }
         }
@@ -160,12 +170,16 @@ impl Survey {
             self.begin_page(seen);
             return None;
         }
+        let gaps = self.gaps.iter().copied().filter(|&(source, frame)| frame < self.reach[source]);
         let others = other_things(seen, run);
         let those = |is_found| others.iter().filter(move |it| it.1 == is_found).map(|it| it.0);
         Some(Findings {
             roster: self.roster,
             began: self.question.began,
             missing: self.missing.iter().copied().collect(),
+            gaps: gaps.collect(),
+            reach: self.reach.clone(),
+            known: self.question.known.clone(),
             others: those(Some(false)).collect(),
             unknown: those(None).collect(),
         })
@@ -191,7 +205,7 @@ fn other_things(seen: Observed, run: &ResolvedRun) -> Vec<(Thing, Option<bool>)>
     let tables = view.tables.iter().filter(|entry| entry.is_kept() && !view.plans.log.is_empty());
     let tables =
         tables.map(|it| (Thing::Table(it.hash), is_shown(seen, |has| has.tables.contains(&it.hash))));
-    let ends = held_up(seen, Waiver::Asked).map(Thing::End);
+    let ends = view.ends.awaiting_waiver().map(Thing::End);
     let unheard = absent_nodes(seen).map(Thing::Node).chain(ends).map(|thing| (thing, Some(false)));
     tables.chain(unheard).chain([(Thing::Snapshot, has_snapshot(seen, run))]).collect()
 }

@@ -390,13 +390,6 @@ fn move_horizon(seen: Observed, run: &ResolvedRun, marks: &mut Watermarks) {
     marks.horizon = marks.horizon.max(run.graph.tables_needed(&front));
 }
 
-/// The frame that nodes are to serve no input from, now that the quickest source has `stored` so much. Zero if any will do.
-pub fn next_bound(seen: Observed, marks: &Watermarks, stored: Position) -> u64 {
-    let Some(lead) = seen.view().bound.lead else { return 0 };
-    let ahead = seen.flow().trail.ahead(lead).max(seen.flow().stored.over(lead)).max(marks.window);
-    stored.0.saturating_add(ahead).div_ceil(seen.running().graph.frame)
-}
-
 /// How far the foremost reader has got, if there is a reader.
 pub fn furthest_delivered(seen: Observed, graph: &Graph, floor: Position) -> Option<Position> {
     // The gauge never falls, so a start that was only asked for would hide the backlog for good.

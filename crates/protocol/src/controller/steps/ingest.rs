@@ -13,6 +13,7 @@ use crate::controller::ingest::disks::check_new_source;
 use crate::controller::ingest::sources::{check_gaps, credible, find_source, sources_of_parts, vouched};
 use crate::controller::ingest::successors::Successor;
 use crate::controller::log::edit;
+use crate::controller::losses::ends::resumption;
 use crate::controller::observed::observed;
 use crate::controller::requests::{Outcome, Pending, wait_for};
 use crate::limits::MAX_FILLS;
@@ -20,6 +21,7 @@ use crate::model::block::SourceId;
 use crate::model::deals::DealCursor;
 use crate::model::frames::{frame_tokens, input_shape};
 use crate::model::view::{HostId, Jury, Roster, RunId, Sender, SourceEntry, Turns, View};
+use crate::wire::bounds::encoded_bytes;
 use crate::wire::inventory_poll::Answer;
 use crate::wire::report::{ClientReport, Load};
 use crate::wire::request::{AbsentPart, Adoption, Reply, RequestError};
@@ -115,11 +117,13 @@ impl Controller {
             Some(false) => return Ok(Reply::ScanAgain),
             Some(true) => {}
         }
-        let has_jury = self.view().sources[source].jury.is_some();
-        let jury_bytes = if adoption.needs_jury && !has_jury { Jury::MAX_BYTES } else { 0 };
-        check_sources(self.view(), SourceEntry::adoption_bytes(&adoption.found) + jury_bytes)?;
-        self.take_over_unsure_tokens(source, &adoption)?;
+        let resumption = resumption(self.observed(), source, &adoption);
         let Adoption { found, needs_jury, host, .. } = adoption;
+        let jury_bytes =
+            if needs_jury && self.view().sources[source].jury.is_none() { Jury::MAX_BYTES } else { 0 };
+        let resumption_bytes = resumption.as_ref().map_or(0, encoded_bytes);
+        check_sources(self.view(), SourceEntry::adoption_bytes(&found) + jury_bytes + resumption_bytes)?;
+        resumption.into_iter().for_each(|resumption| self.resume(resumption));
         if self.view().turns.has_moved(source) {
             // The frames of a sender that has only renewed its jury are where they were, and so are its successor's.
             if self.view().turns.senders(source).is_empty() {
@@ -346,10 +350,6 @@ impl Controller {
         gaps: &[Range<u64>],
     ) -> Outcome {
         check_gaps(self.observed(), run, source, incarnation, gaps)?;
-        self.add_fills(source, gaps)
-    }
-
-    pub(super) fn add_fills(&mut self, source: SourceId, gaps: &[Range<u64>]) -> Outcome {
         let graph = self.observed().running().graph.clone();
         let is_full = |controller: &Controller| {
             controller.view().sources.iter().map(|entry| entry.fills.count()).sum::<usize>() + gaps.len()
@@ -379,7 +379,7 @@ impl Controller {
         if at < self.observed().acknowledged(self.observed().current(Some(run))?, source) {
             return Err("a source cannot rejoin among zeros that were acknowledged".into());
         }
-        self.close_fill(source, at);
+        edit!(self, sources)[source].fills.close(at);
         DONE
     }
 

@@ -1,22 +1,92 @@
 //! Takes the census, and edits the record of lost input. The decisions are made in `losses/`.
 
+use retune_compiler::NodeId;
+
 use crate::controller::Controller;
 use crate::controller::callers::admission::room_for_losses;
 use crate::controller::deadlines::Cause;
 use crate::controller::log::edit;
 use crate::controller::losses::Sacrifice;
+use crate::controller::losses::ends::{waiver_after_restart, with_all_writers};
 use crate::controller::observed::observed;
 use crate::controller::requests::{Outcome, Pending, wait_for};
 use crate::limits::MAX_LOSSES_BYTES;
-use crate::model::frames::{first_frame_needed, frame_from, frame_of};
-use crate::model::view::{Blocks, Loss, Waiver};
+use crate::model::frames::first_frame_needed;
+use crate::model::view::{Blocks, Loss, Resumption, Standing, Waiver};
 use crate::wire::bounds::encoded_bytes;
 use crate::wire::request::Reply;
-use crate::wire::status::LossStatus;
+use crate::wire::status::{LossStatus, Resumed};
 use crate::wire::survey::Answer;
 use crate::{Link, Message};
 
 impl Controller {
+    /// A node in doubt has restarted. This must be in the commit that lets it answer scans.
+    pub(super) fn note_restart(&mut self, node: NodeId, is_emptied: bool) {
+        if is_emptied {
+            edit!(self, ends).emptied.insert(node);
+        }
+        waiver_after_restart(self.observed(), node).into_iter().for_each(|waiver| self.doubt_ends(waiver));
+    }
+
+    /// Has sources wait no longer for these nodes, which are down.
+    pub(super) fn pass_over(&mut self, nodes: &[NodeId]) {
+        edit!(self, ends).passed_over.extend(nodes);
+        // Scans and polls hold under one version of the roster.
+        edit!(self, roster);
+        self.doubt_ends(Waiver::Given);
+    }
+
+    /// Earlier releases kept such nodes out of `status`, and out of the run.
+    pub(in crate::controller) fn readmit_stored_outcasts(&mut self) {
+        let roster = self.view().roster.iter();
+        let outcasts =
+            roster.filter(|(_, it)| matches!(it.standing, Standing::WrittenOff | Standing::Expelled));
+        let outcasts = Vec::from_iter(outcasts.map(|(node, _)| node));
+        outcasts.iter().for_each(|&node| edit!(self, roster)[node].standing = Standing::Member);
+        if !outcasts.is_empty() {
+            self.pass_over(&outcasts);
+        }
+    }
+
+    fn doubt_ends(&mut self, waiver: Waiver) {
+        let unproven = with_all_writers(self.observed(), waiver);
+        if unproven != self.view().ends.unproven {
+            edit!(self, ends).unproven = unproven;
+        }
+    }
+
+    pub(super) fn resume(&mut self, resumption: Resumption) {
+        if resumption.follows_a_loss {
+            let text = Resumed::of(&self.log.draft, &resumption).to_string();
+            tracing::warn!("{text}");
+            self.decide(None, text);
+        }
+        edit!(self, marks).last_expulsion = resumption.version;
+        let incarnation = self.view().sources[resumption.source].incarnation;
+        let ends = edit!(self, ends);
+        ends.unproven.remove(&resumption.source);
+        ends.overruling.insert(resumption.source, incarnation);
+        ends.resumptions.push(resumption);
+    }
+
+    /// Drops the entries of the record that have served their purpose.
+    fn settle_ends(&mut self) {
+        for (source, acknowledged) in self.losses.sent.proven(observed!(self)) {
+            edit!(self, sources)[source].acknowledged = acknowledged;
+            edit!(self, ends).unproven.remove(&source);
+        }
+        let (view, mut ends) = (self.view(), (*self.view().ends).clone());
+        ends.emptied.retain(|&node| view.roster[node].doubt.is_some());
+        ends.passed_over.retain(|&node| view.roster[node].is_awaited());
+        ends.unproven.retain(|&source, _| view.sources[source].may_have_untold_tokens());
+        // Those after a loss are kept for `status`, while they take little room.
+        let is_roomy = encoded_bytes(&ends.resumptions) < MAX_LOSSES_BYTES / 8;
+        ends.resumptions.retain(|it| view.marks.floor <= it.limit || (it.follows_a_loss && is_roomy));
+        if ends != *view.ends {
+            *edit!(self, ends) = ends;
+        }
+    }
+
     pub(in crate::controller) fn notice_losses(&mut self) {
         if self.log.draft.run.is_none() {
             return;
@@ -63,7 +133,7 @@ impl Controller {
         if !self.losses.is_informed_since(observed!(self), *pending.since.get_or_insert(self.now)) {
             return wait_for(Cause::Nodes);
         }
-        let sacrifice = self.losses.sacrifice(self.observed(), None);
+        let sacrifice = self.losses.sacrifice(self.observed(), self.now);
         if sacrifice.is_empty() {
             let tables = self.losses.missing(self.observed()).filter(|it| !it.tables.is_empty());
             let nothing =
@@ -94,16 +164,11 @@ impl Controller {
         }
         if fitted == loss && !ends.is_empty() {
             for source in ends {
-                edit!(self, ends).unsure.entry(source).and_modify(|end| end.waiver = Waiver::Given);
+                edit!(self, ends).unproven.entry(source).and_modify(|end| end.waiver = Waiver::Given);
             }
-            self.decide(None, format!("sources may go on without tokens that are unsure, because {why}"));
+            self.decide(None, format!("sources may go on from ends that are unproven, because {why}"));
         }
         let Some(loss) = fitted else { return loss.is_none() };
-        self.record_loss(loss, why);
-        true
-    }
-
-    pub(super) fn record_loss(&mut self, loss: Loss, why: &str) {
         let text = format!("{}, because {why}", LossStatus::of(&self.log.draft, &loss));
         tracing::warn!("{text}");
         self.decide(None, text);
@@ -113,19 +178,16 @@ impl Controller {
         if loss.restart.is_some() {
             (marks.snapshot, marks.saving) = (Vec::new(), None);
         }
-        let given_up = &mut edit!(self, losses).given_up;
-        // Forgone tokens belong to whichever loss their commit has.
-        if !loss.is_empty() || given_up.last().is_none_or(|last| last.version != loss.version) {
-            given_up.push(loss);
-        }
+        edit!(self, losses).given_up.push(loss);
+        self.losses.note_readers(observed!(self));
+        true
     }
 
-    /// Returns whether the record can grow by so many bytes.
-    pub(super) fn make_room_for_loss(&mut self, bytes: usize) -> bool {
-        if room_for_losses(self.view()) < bytes.max(MAX_LOSSES_BYTES / 2) {
+    fn fitted(&mut self, mut loss: Loss) -> Option<Loss> {
+        if room_for_losses(self.view()) < encoded_bytes(&loss).max(MAX_LOSSES_BYTES / 2) {
             self.summarize_losses();
         }
-        if room_for_losses(self.view()) < bytes.min(MAX_LOSSES_BYTES / 2) {
+        if room_for_losses(self.view()) < encoded_bytes(&loss).min(MAX_LOSSES_BYTES / 2) {
             // Input that is kept for dumps gives way, as it does to full disks. Only freed frames can be summarized.
             let needed = first_frame_needed(&self.observed().running().graph, self.view().marks.floor);
             if needed > self.view().marks.first_frame {
@@ -133,11 +195,6 @@ impl Controller {
                 self.summarize_losses();
             }
         }
-        room_for_losses(self.view()) >= bytes
-    }
-
-    fn fitted(&mut self, mut loss: Loss) -> Option<Loss> {
-        self.make_room_for_loss(encoded_bytes(&loss));
         let rest = encoded_bytes(&Loss { blocks: Blocks::default(), ..loss.clone() }) + Blocks::ENTRY_BYTES;
         let stretches = room_for_losses(self.view()).checked_sub(rest)? / Blocks::ENTRY_BYTES;
         loss.blocks.keep_earliest(stretches);
@@ -145,25 +202,8 @@ impl Controller {
     }
 
     fn summarize_losses(&mut self) {
-        let (view, graph) = (self.view(), &self.observed().running().graph);
-        let (mut losses, mut forgone) = ((*view.losses).clone(), view.ends.forgone.clone());
-        // Forgone tokens that have been freed count as whole frames from now on.
-        forgone.retain(|it| {
-            let (input, first) = (view.sources[it.source].input, it.tokens.first().map_or(0, |it| it.start));
-            let frames = frame_of(graph, input, first)..frame_from(graph, input, it.until);
-            let loss = losses
-                .given_up
-                .iter_mut()
-                .find(|loss| loss.version == it.loss && loss.exposed_until.is_some());
-            let Some(loss) = loss.filter(|_| frames.end <= view.marks.first_frame) else { return true };
-            loss.blocks = loss.blocks.blocks().chain(frames.map(|frame| (it.source, frame))).collect();
-            (loss.exposed_until, loss.is_summary) = (view.withheld_until(graph, loss), true);
-            false
-        });
-        losses.summarize(view.marks.first_frame, forgone.first().map(|it| it.loss));
-        if forgone != view.ends.forgone {
-            edit!(self, ends).forgone = forgone;
-        }
+        let mut losses = (*self.view().losses).clone();
+        losses.summarize(self.view().marks.first_frame);
         if losses.given_up != self.view().losses.given_up {
             *edit!(self, losses) = losses;
         }

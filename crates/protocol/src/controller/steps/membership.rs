@@ -21,7 +21,7 @@ use crate::controller::membership::leaving::{
 };
 use crate::controller::observed::observed;
 use crate::controller::requests::Pending;
-use crate::model::view::{Member, Profile, Separation, Standing, State};
+use crate::model::view::{Profile, Separation, Standing, State};
 use crate::wire::bounds::Checked;
 use crate::wire::report::NodeReport;
 use crate::wire::request::{Request, RequestError};
@@ -70,17 +70,12 @@ impl Controller {
             }
             // The loss of its disk has been accepted, and it has had no block since.
             let is_news = self.view().roster.get(node).is_none() || !self.view().is_passed_over(node);
-            // One that has been down has served nothing more since it came into doubt.
-            let was_down = self.view().roster.get(node).is_some_and(Member::is_awaited) && !has_moved;
             let members = &mut edit!(self, roster).0;
             match members.get_mut(node.0 as usize) {
                 Some(place) => *place = member,
                 None => members.push(member),
             }
             if self.view().roster[node].doubt.is_some() && is_news {
-                if !was_down {
-                    self.note_doubt();
-                }
                 self.note_restart(node, is_emptied);
             }
             self.unseat(node);
@@ -185,9 +180,6 @@ impl Controller {
         member.state = State::Down;
         if self.view().ends.passed_over.contains(&node) {
             edit!(self, ends).passed_over.remove(&node);
-        }
-        if !is_drained {
-            self.note_doubt();
         }
     }
 

@@ -11,4 +11,3 @@ mod membership;
 mod plans;
 mod progress;
 mod requests;
-mod unsure;

@@ -15,7 +15,7 @@ use crate::controller::progress::tables::{
     check_is_live, is_ready_to_set, passed_tables, tables_with, too_late, unused_tables,
 };
 use crate::controller::progress::watermarks::{
-    finished_savers, furthest_delivered, furthest_state, held_from, move_bounds, move_live, next_bound,
+    finished_savers, furthest_delivered, furthest_state, held_from, move_bounds, move_live,
 };
 use crate::controller::requests::{Outcome, wait_for};
 use crate::limits::MAX_GUEST_TABLES;
@@ -66,7 +66,7 @@ impl Controller {
     pub(in crate::controller) fn move_marks(&mut self) {
         self.record_leading_sources();
         let (Some(run), Some(settings)) = (&self.log.draft.run, self.view().run.as_ref()) else { return };
-        let (lead, keep) = (settings.lead.or(self.view().bound.lead).unwrap_or_default(), settings.keep);
+        let (lead, keep) = (settings.lead.unwrap_or_default(), settings.keep);
         let (graph, mut marks) = (run.graph.clone(), (*self.view().marks).clone());
         marks.ingested = marks.ingested.max(self.observed().ingested(run));
         self.progress.record_ingested(self.now, &marks, lead, keep);
@@ -84,10 +84,6 @@ impl Controller {
         self.progress.measure(self.now, &marks, delivered, state);
         marks.delivered = self.progress.flow().delivery.position();
         move_live(self.observed(), &graph, &mut marks);
-        let bound = next_bound(self.observed(), &marks, stored);
-        if bound > self.view().bound.frame {
-            edit!(self, bound).frame = bound;
-        }
         if marks != *self.view().marks {
             self.expire_tables(marks.floor);
             *edit!(self, marks) = marks;

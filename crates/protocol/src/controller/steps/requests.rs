@@ -161,12 +161,12 @@ impl Controller {
             Request::Renew { run, source, incarnation, is_stuck, secret } => {
                 self.renew(run, (source, incarnation), is_stuck, secret)
             }
-            Request::Succeed { run, input, range, earliest_frame, needs_jury, repeats, host, secret } => {
+            Request::Succeed { run, input, range, earliest_frame, needs_jury, host, secret } => {
                 let (request, secret) = ((pending.link, pending.id), secret.hash());
                 self.succeed(
                     run,
                     (input, range),
-                    Successor { request, secret, host, earliest_frame, needs_jury, repeats },
+                    Successor { request, secret, host, earliest_frame, needs_jury },
                 )
             }
             Request::Yield { source, edge, secret, .. } => self.yield_turn(source, edge, secret),
@@ -265,7 +265,6 @@ impl Controller {
         tracing::info!(run = run.id.to_string(), program = run.program.file, "submitted");
         *edit!(self, run) = Some(run);
         edit!(self, losses).give_up_after = submission.give_up_after;
-        edit!(self, bound).lead = submission.lead;
         *edit!(self, tables) = tables;
         *edit!(self, subscriptions) = subscriptions;
         // These enter the view at once, so that a new leader would make the first plan in the same way.
@@ -306,7 +305,6 @@ impl Controller {
         *edit!(self, turns) = Turns::cleared(self.log.next());
         *edit!(self, losses) = Default::default();
         *edit!(self, ends) = Default::default();
-        *edit!(self, bound) = Default::default();
         edit!(self, tables).clear();
         *edit!(self, inheritance) = Default::default();
         *edit!(self, intents) = Default::default();

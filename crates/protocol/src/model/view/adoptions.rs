@@ -39,7 +39,7 @@ impl Adopted {
     }
 
     /// The token after all that was found.
-    pub(crate) fn reach(&self) -> u64 {
+    fn reach(&self) -> u64 {
         self.strays.last().map_or(self.extent, |stray| stray.end)
     }
 

@@ -18,8 +18,6 @@ impl ClusterVersion {
     pub const UNSET: ClusterVersion = ClusterVersion(0);
     /// The first whose stores list a [`FIRST_READER`](super::FIRST_READER) for each output that awaits a subscription.
     pub const V30: ClusterVersion = ClusterVersion(30);
-    /// The first with a [`Bound`](super::Bound).
-    pub const V32: ClusterVersion = ClusterVersion(32);
 }
 
 impl fmt::Display for ClusterVersion {

@@ -1,29 +1,14 @@
-//! How far each source can have been read, where no scan can prove how far it got.
-//!
-//! Two nodes acknowledge a block, and its output can be read, before the leader hears of it. But they serve nothing
-//! beyond the [`Bound`]. So when nodes of two hosts come into doubt, the tokens before the bound are [`Unsure`]: any that
-//! a scan does not find may have been read. They get the same bytes again, or are [`Forgone`].
+//! The sources of which no scan can prove where they stopped, and the successors that have gone on all the same.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
-use std::time::Duration;
 
 use retune_compiler::NodeId;
-use retune_graph::{Graph, Position};
+use retune_graph::Position;
 use serde::{Deserialize, Serialize};
 
-use super::{Loss, View};
+use super::View;
 use crate::model::block::SourceId;
-use crate::model::frames::frame_from;
 use crate::{Incarnation, ViewVersion};
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Bound {
-    /// How far it runs ahead of the input. `None` if output is to go on with no controller, as far as input is let in.
-    pub lead: Option<Duration>,
-    /// Nodes serve only the frames before this one. It never falls.
-    pub frame: u64,
-}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Ends {
@@ -34,66 +19,47 @@ pub struct Ends {
     /// For each source, the last incarnation whose scan may have missed blocks that were on two nodes. It overrules
     /// those like any others, should they come back.
     pub overruling: BTreeMap<SourceId, Incarnation>,
-    pub unsure: BTreeMap<SourceId, Unsure>,
-    /// The frame after the last that has been unsure, and has then been acknowledged.
-    pub settled_until: u64,
+    pub unproven: BTreeMap<SourceId, UnprovenEnd>,
     /// Oldest first.
-    pub forgone: Vec<Forgone>,
+    pub resumptions: Vec<Resumption>,
 }
 
-/// The tokens of a source that are not known to be acknowledged, and may have been read from nodes that are in doubt.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Unsure {
-    /// The version in which `until` was last raised. A sender's word lowers it only if it knew of that.
+/// Two hosts may have lost their disks while a source could write, and with them tokens of which no leader has heard.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct UnprovenEnd {
     pub since: ViewVersion,
-    pub until: u64,
-    /// What the newest incarnation has taken over of that. Its word says nothing of these.
-    pub inherited: u64,
-    /// Whether two of those nodes have lost the proof of their disks. If not, all but `inherited` ends with the doubts.
-    pub is_lasting: bool,
-    /// Whether some are passed over. They may be running on, beside the old sender.
-    pub is_cut_off: bool,
     pub waiver: Waiver,
-    /// An open fill goes on at least to this token.
-    pub rejoin_at: u64,
 }
 
-/// Whether a successor may go on without the unsure tokens. After several losses the greatest holds.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// Whether a successor may go on without those tokens. After several losses the greatest holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Waiver {
-    /// No two disks are known to be lost, as after a power cut. Only a plain source needs one.
-    #[default]
-    Unasked,
+    /// No two disks are known to be lost, as after a power cut.
+    Needless,
     Given,
-    /// A plain source has been refused, or waits.
-    Asked,
-    /// Two disks have come back empty, so every successor waits.
     Awaited,
 }
 
-/// Unsure tokens whose successor could not repeat them. They are a [fill](super::Fills), and their outputs are withheld.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Forgone {
-    /// The version of the [`Loss`] that they are part of.
-    pub loss: ViewVersion,
+/// A successor has gone on from an unproven end. Whatever was made of its source's tokens from `from` on, under an
+/// earlier view, is *void*: the successor may send other samples there.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Resumption {
+    pub version: ViewVersion,
     pub source: SourceId,
-    /// In order. The last is cut short if the real source returns within it.
-    pub tokens: Vec<Range<u64>>,
-    /// State may have been computed from the earlier samples up to this token.
-    pub until: u64,
+    pub from: u64,
+    /// No source had sent anything beyond this, so no reader needs the record once the floor has passed it.
+    pub limit: Position,
+    /// If not, the disks are only not proved to be current.
+    pub follows_a_loss: bool,
+}
+
+impl Ends {
+    pub(crate) fn awaiting_waiver(&self) -> impl Iterator<Item = SourceId> {
+        self.unproven.iter().filter(|(_, end)| end.waiver == Waiver::Awaited).map(|(&source, _)| source)
+    }
 }
 
 impl View {
-    /// The frame after the last that any node can have served.
-    pub(crate) fn reach(&self, graph: &Graph) -> u64 {
-        let limit = self.marks.limit.0.div_ceil(graph.frame);
-        if self.bound.lead.is_some() { self.bound.frame.min(limit) } else { limit }
-    }
-
-    pub(crate) fn is_within_bound(&self, frame: u64) -> bool {
-        self.bound.lead.is_none() || frame < self.bound.frame
-    }
-
     pub(crate) fn is_passed_over(&self, node: NodeId) -> bool {
         self.roster[node].is_awaited() && self.ends.passed_over.contains(&node)
     }
@@ -101,16 +67,5 @@ impl View {
     /// Whether a source that restarts has to wait for this node, unless it can be spared.
     pub(crate) fn is_waited_for(&self, node: NodeId) -> bool {
         self.roster[node].is_awaited() && !self.ends.passed_over.contains(&node)
-    }
-
-    pub fn forgone_in(&self, loss: &Loss) -> impl Iterator<Item = &Forgone> {
-        self.ends.forgone.iter().filter(move |it| it.loss == loss.version)
-    }
-
-    /// The position before which tokens from state that this loss has touched are withheld, once that is known.
-    pub fn withheld_until(&self, graph: &Graph, loss: &Loss) -> Option<Position> {
-        let frames =
-            self.forgone_in(loss).map(|it| frame_from(graph, self.sources[it.source].input, it.until));
-        Some(loss.exposed_until?.max(Position(frames.max().unwrap_or(0).saturating_mul(graph.frame))))
     }
 }

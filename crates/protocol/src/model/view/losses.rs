@@ -40,13 +40,6 @@ pub struct Loss {
     pub is_summary: bool,
 }
 
-impl Loss {
-    /// It then has only [forgone](super::Forgone) tokens.
-    pub(crate) fn is_empty(&self) -> bool {
-        self.blocks.is_empty() && self.restart.is_none()
-    }
-}
-
 /// Stretches of frames of several sources. They are in order, and no two of one source touch.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Blocks(Vec<(SourceId, Range<u64>)>);
@@ -125,14 +118,9 @@ impl Losses {
         self.given_up.iter().rfind(has_changed).map_or(ViewVersion(0), |loss| loss.version)
     }
 
-    /// Shortens the record of the frames before `first_frame`, which have been freed. The oldest losses become one,
-    /// up to the version that must be `kept`.
-    pub(crate) fn summarize(&mut self, first_frame: u64, kept: Option<ViewVersion>) {
-        let is_passed = |loss: &&Loss| {
-            loss.blocks.span().end <= first_frame
-                && loss.exposed_until.is_some()
-                && Some(loss.version) != kept
-        };
+    /// Shortens the record of the frames before `first_frame`, which have been freed. The oldest losses become one.
+    pub(crate) fn summarize(&mut self, first_frame: u64) {
+        let is_passed = |loss: &&Loss| loss.blocks.span().end <= first_frame && loss.exposed_until.is_some();
         let passed = self.given_up.iter().take_while(is_passed).count();
         let old = Vec::from_iter(self.given_up.drain(..passed));
         if let Some(last) = old.last() {
@@ -221,7 +209,7 @@ mod tests {
         let mut losses = Losses { given_up, ..Losses::default() };
         let versions = |losses: &Losses| [120, 130].map(|at| losses.version_at(Position(at)).0);
         assert_eq!(versions(&losses), [7, 9]);
-        losses.summarize(12, None);
+        losses.summarize(12);
         assert!(losses.given_up[0].blocks.stretches().eq([(0, 2..9), (1, 9..10)]));
         assert_eq!((losses.given_up.len(), versions(&losses)), (2, [7, 9]));
     }
@@ -232,7 +220,7 @@ mod tests {
         let given_up =
             vec![far, loss(6, 0, &[(0, 3)]), loss(7, 0, &[(0, 5), (0, 7), (0, 9), (0, 11), (1, 9)])];
         let mut losses = Losses { given_up, ..Losses::default() };
-        losses.summarize(9, None);
+        losses.summarize(9);
         assert_eq!(losses.given_up[0].exposed_until, Some(Position(900)));
         assert!(losses.given_up[1].blocks.stretches().eq([(0, 5..8), (0, 9..10), (0, 11..12), (1, 9..10)]));
     }

@@ -177,7 +177,6 @@ sections! {
     inheritance: Inheritance,
     subscriptions: Vec<Subscription>,
     marks: Watermarks,
-    bound: Bound,
     // Set while a plain `stop` makes sure that nothing is unread. Nodes take no new input meanwhile.
     is_stopping: bool,
     // One for each right, so that a flood of one kind of request cannot evict the others.

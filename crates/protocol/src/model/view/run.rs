@@ -280,8 +280,8 @@ pub struct Watermarks {
     /// Who is to store which snapshot next.
     pub saving: Option<(Position, Vec<NodeId>)>,
     pub fault: Option<Fault>,
-    /// The last version that gave lost input up, or zero. Values that were computed or asked for under an older view may
-    /// come from samples that are zeros now, so everybody discards them.
+    /// The last version that gave lost input up or had a [resumption](super::Resumption), or zero. Values
+    /// that were computed or asked for under an older view may come from replaced input, so everybody discards them.
     pub last_expulsion: ViewVersion,
     /// The latest position of any table version whose record has been dropped for want of room.
     pub last_forgotten: Option<Position>,

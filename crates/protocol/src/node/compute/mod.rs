@@ -305,9 +305,6 @@ impl Compute {
     ) {
         let view = cx.agent.view().clone();
         let is_amended = view.amendments.revision() != old.amendments.revision();
-        if view.bound.changed != old.bound.changed || view.roster.changed != old.roster.changed {
-            self.recheck_unfinal(cx, storage, old);
-        }
         if is_new_run || view.tables.changed != old.tables.changed {
             self.tables.take_stock(&cx.agent, storage.blocks());
         }
@@ -438,7 +435,7 @@ impl Compute {
     /// Looks again at whatever can come unstuck without any event. Call with each heartbeat.
     pub fn recheck(&mut self, cx: &mut Context, storage: &mut Storage) {
         self.reconsider(cx, storage, Vec::new());
-        self.recheck_unfinal(cx, storage, cx.agent.view());
+        self.recheck_unreplicated(storage);
         self.snapshots.pull(&mut cx.agent, &mut self.work.puller, storage.blocks());
     }
 

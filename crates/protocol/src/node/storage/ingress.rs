@@ -7,7 +7,7 @@ use super::Storage;
 use super::block_index::{BlockIndex, keys};
 use crate::model::block::{Holder, Item, Key, Label, Refusal, SourceId};
 use crate::model::frames::{frame_tokens, source_token_bytes};
-use crate::model::view::{RunId, SourceEntry, TableEntry};
+use crate::model::view::{RunId, SourceEntry, TableEntry, Waiver};
 use crate::node::{Context, WriteError};
 use crate::settings::MAX_UNSEEN_FRAMES;
 use crate::wire::inventory::{Condition, Page};
@@ -142,7 +142,8 @@ impl Storage {
             tokens.end <= run.graph.input_before(entry.input, cx.agent.view().marks.ingested)
                 && !entry.is_taken_over(label.incarnation, frame)
         };
-        let may_be_missed = || cx.agent.view().ends.unsure.get(&source).is_some_and(|it| it.is_cut_off);
+        let may_be_missed =
+            || cx.agent.view().ends.unproven.get(&source).is_some_and(|end| end.waiver > Waiver::Needless);
         let is_found =
             || cx.agent.resolved.replicated_bytes(item) == label.len && (!may_be_missed() || is_ingested());
         // Nor can a recovery scan overrule what is known to be acknowledged, or what it has found itself.

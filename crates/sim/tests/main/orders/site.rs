@@ -65,7 +65,6 @@ impl Site {
             first_plan: Switch::default(),
             tune: false,
             give_up_after: None,
-            lead: Some(Run::USUAL_LEAD),
         };
         site.order(Request::Submit(submission)).expect("the program is sound");
         tables.iter().zip(recipe.gains).for_each(|(entry, gains)| site.upload(entry, gains));
