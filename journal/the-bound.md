@@ -51,7 +51,7 @@ and each way of telling a lost disk from a rebooted one has a hole ([A601](bugs/
 The commit "Serve input only within a bound, and never give a token a second value" has it all, with its tests, manual and changelog. The next commit reverts it. To take it up, revert that one.
 It was held back because it changes every seeded run of the simulator, and there was no time left to trace those.
 
-What was run on it, a few commits before that one:
+It was last compiled and run a few commits earlier, and then merged by hand. This is what was run:
 
 | | result |
 |---|---|
@@ -61,7 +61,7 @@ What was run on it, a few commits before that one:
 
 Next steps:
 
-1. Write the golden wire again, with a new cluster version. `adapt_stored_ends` runs for stores before version 32, and must then run for those of 32 too.
+1. Compile it. Write the golden wire again, with a new cluster version. `adapt_stored_ends` runs for stores before version 32, and must then run for those of 32 too.
 2. Migrate the section `ends` if a release has stored it. The commit changes its form with no migration.
 3. Run the whole simulator, and fresh `LOST_SEEDS`. Half of the runs with no tables now have a bound, so some tests without a controller will need `fixed_tables`.
 4. Run all tests of real processes, and `successors` in `checks/outside`, which was edited but not run.

@@ -137,6 +137,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A641](A641-void-after-an-upgrade.md) | After the upgrade, a recording that had passed a loss had its later tokens declared void | with its test | [test_stored_events.py](../../tests/upgrades/test_stored_events.py) | None |
 | [C602](C602-a-parted-source-stays-busy.md) | A Python source that had left its `with` block inside a frame was never filled | with its test | [test_after_a_with_block.py](../../tests/ingest/test_after_a_with_block.py) | None |
 | [C628](C628-a-source-after-its-with-block.md) | A Python source took no input after its `with` block while no controller led | with its test | [test_after_a_with_block.py](../../tests/ingest/test_after_a_with_block.py) | Dropping it can take 2 s while no controller answers |
+| [B419](B419-dealt-frames-were-given-up.md) | `give-up` dropped the samples of frames that had only been dealt | with its test | [test_giving_up.py](../../tests/storage/test_giving_up.py) | None |
 | [A261](A261-unheard-acknowledgements-are-written-over.md) | A successor wrote over acknowledged tokens that the leader never heard of | with its test | [lost.rs](../../crates/sim/tests/main/lost.rs) | Protocol. After two lost disks, a dead source's successor waits for `give-up` |
 | [A262](A262-given-up-frames-lengthen-a-stream.md) | Frames that were given up could lengthen a stream | with its test | [lost.rs](../../crates/sim/tests/main/lost.rs) | None |
 | [D432](D432-a-group-took-anybody.md) | A gateway on a multicast group took anybody's packets | with its test | [test_gateway_port.py](../../tests/gateway/test_gateway_port.py) | An option |
