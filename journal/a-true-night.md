@@ -71,3 +71,8 @@ Over half of the beams always have power. So no pulse of the sky is lost, and in
 | without `visibilities` and `counts` | 0.9, 1.0, 0.6 | 1.8, 2.5, 1.5 |
 
 So `levels` costs nearly as much as the rest. Other types for its sums gained nothing, and leaving out the product with the flags about a quarter of the total. A kernel that sums power straight from the filter bank would save most of it, and was not tried.
+
+[The drawn nights](../tests/night/test_drawn_nights.py) of the fresh seeds 1000 to 1199 all agreed with their skies. Their 600 calibrations had 290 antennas left out, 163 repairs and 120 transmitters. Of the targets, 195 lacked samples and 116 were clipped.
+They kill no process, and have 7 to 9 antennas and 16 channels.
+
+The guide's script for the digitisers was once thought not to exit. Cut to one second, it exited in six runs of six, so that is neither shown nor ruled out.
