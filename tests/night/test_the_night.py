@@ -125,7 +125,8 @@ def test_the_night_in_the_manual(deployment, monkeypatch):
 def check_verdicts(status, log):
     """The digitisers stand still while the test waits, so the gateways may go on without them."""
     assert "Traceback" not in log
-    verdicts = [next(it for it in log.splitlines() if it.startswith(f"{name}: ")) for name in SCANS]
+    verdicts = [it for it in log.splitlines() if it.partition(": ")[0] in SCANS]
+    assert [it.partition(": ")[0] for it in verdicts] == list(SCANS), log
     assert status == (0 if all(it.endswith(": complete") for it in verdicts) else 3), log
     for name, verdict in zip(SCANS, verdicts, strict=True):
         real = np.delete(np.load(f"archive/{name}/real.npy"), [4] * (name == "image"), axis=1)
