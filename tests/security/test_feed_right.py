@@ -130,7 +130,7 @@ def plant(bed, node, incarnation, forged):
     label = rogue.label(run, incarnation, len(forged), forged)
     # The versions in which two nodes came up are in the view. To try all the early ones is simpler.
     for versions in itertools.product(range(12), repeat=2):
-        receipts = [rogue.encode(number, since, 0, 0, bytes(16)) for number, since in enumerate(versions)]
+        receipts = [rogue.encode(number, since, 0, 0, 0, bytes(16)) for number, since in enumerate(versions)]
         link.send(rogue.frame(rogue.encode(rogue.ACKNOWLEDGED, label, *receipts)))
     link.exchange(rogue.frame(rogue.encode(rogue.PING, 0)), rogue.PONG)
     return is_stored
