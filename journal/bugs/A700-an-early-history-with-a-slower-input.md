@@ -10,8 +10,9 @@ The fix of [A514](A514-a-replay-with-other-rates.md) checks an input's rate only
 
 ## Fix
 
-It is open, and none was tried. In `check_rates`, check every stage with a table that is not in `removed`, if the history has a horizon.
+`check_rates` also checks every stage with a table that is not in `removed`, if the history has a horizon and the guest's rates.
+So such a replay now needs `every` even if it ends before the horizon. A history from an earlier release has no rates, and replays as before: it cannot show that the file's rate is wrong.
 
 ## Tests
 
-[test_guests_replay.py](../../checks/finds/guests/test_guests_replay.py)
+[test_early_history.py](../../tests/guests/test_early_history.py)

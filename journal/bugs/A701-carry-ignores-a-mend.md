@@ -10,8 +10,9 @@ An independent test of the fixes in 02c8285a, on real processes.
 
 ## Fix
 
-It is open, and none was tried. In `admit`, record `Intent::Follows` if the table that is named is the forebear anyway. A table of another name must follow by that name.
+If the table that was named was in force before an order, and another of its name is afterwards, the link moves to that (`Forebears::instead_of`). This goes by the name of the old table, so it holds for `--carry MINE=THEIRS` too, which recording the intent `Follows` would have missed.
+A link to any other table stays. The model of the manual has the same rule.
 
 ## Tests
 
-[test_guests_tables.py](../../checks/finds/guests/test_guests_tables.py)
+[test_tables_at_takeover.py](../../tests/guests/test_tables_at_takeover.py)

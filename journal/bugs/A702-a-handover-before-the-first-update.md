@@ -10,8 +10,9 @@ Any update of the heir's table lifts the refusal, wherever it lies. Up to that p
 
 ## Fix
 
-It is open, and none was tried. In `take_over`, count only an update that lies no later than the handover. A plain `set` acts at the horizon, so the refusal must then name a position that will do.
+`take_over` refuses if the old table has live contents anywhere between the handover and the heir's first update, and names the position of that update. The model of the manual had the same mistake.
+The cost is that a `remove` just after a plain `set` is refused if it lies before that version, which acts only at the horizon.
 
 ## Tests
 
-[test_guests_tables.py](../../checks/finds/guests/test_guests_tables.py)
+[test_tables_at_takeover.py](../../tests/guests/test_tables_at_takeover.py)

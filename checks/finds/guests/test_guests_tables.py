@@ -1,11 +1,8 @@
-"""Three ways in which a program that takes over still has other gains than its user meant."""
+"""A scan that never runs passes no table on."""
 
 import numpy as np
 import pytest
 from files_kit import Shell
-from testbed import Call, Reader, require
-
-import retune
 
 PROGRAM = """frame = 256
 inputs.x = "f32[lane=4]"
@@ -13,83 +10,20 @@ tables.gains = 1.0
 stages.y = { from = "x", kind = "gain", gains = "gains" }
 outputs.out = "y"
 """
-FRAGILE = PROGRAM.replace('from = "x"', 'from = "c"') + 'stages.c = { from = "x", kind = "check.py" }'
-CHECK = """from retune.language import *
-
-@stage(independent="lane")
-def check(x: Read(f32["lane"]), y: Write(f32["lane"])):
-    assert x[0] != 77
-    y[0] = x[0]
-"""
-
-
-def prepare(bed):
-    shell = Shell.of_cluster(bed)
-    for name, text in {"p.toml": PROGRAM, "fragile.toml": FRAGILE, "check.py": CHECK}.items():
-        shell.write(name, text.encode())
-    for name, value in dict(two=2, four=4).items():
-        np.save(bed.folder / f"{name}.npy", np.full(4, value, np.float32))
-    shell.does("submit p.toml --no-tune")
-    return shell
-
-
-def assert_has_gains(bed, name, wanted, more_input=4096):
-    """`wanted` has each gain by the first token that is to have it."""
-    bed.cluster.feed("x", np.ones((more_input, 4), np.float32), close=True)
-    gains = bed.cluster.read(f"{name}.out").all()[:, 0]
-    steps = {int(it): float(gains[it]) for it in np.flatnonzero(np.diff(gains, prepend=0))}
-    assert steps == wanted, f"it has the gains {steps}"
-
-
-def queue_and_mend(bed, flags):
-    shell, ones, far = prepare(bed), np.ones((1536, 4), np.float32), 1 << 17
-    shell.does("set gains=two.npy --at 10")
-    shell.does("replace fragile.toml --name s1 --at 256")
-    shell.does(f"replace p.toml --name s2 --at {far} {flags}")
-    ones[1000, 1], scan, _ = 77, Reader(bed.cluster, "s1.out"), Reader(bed.cluster)
-    bed.cluster.feed("x", ones)
-    require(scan.call.ends_within(30) and isinstance(scan.call.error, retune.StageFault), "the fault")
-    shell.does("add p.toml --name mend --mends s1")
-    shell.does(f"set mend.gains=four.npy --at {far - 1000}")
-    Call(bed.cluster.read("mend.out").all)
-    assert_has_gains(bed, "s2", {0: 4}, more_input=far)
-
-
-@pytest.mark.open_bug("A701", shows="it has the gains")
-def test_a_scan_that_was_queued_with_carry_inherits_from_the_mend_before_it(bed):
-    queue_and_mend(bed, "--carry gains")
-
-
-def test_control_a_scan_that_was_queued_plainly_does(bed):
-    queue_and_mend(bed, "")
-
-
-def hand_over(bed, has_a_later_version):
-    shell = prepare(bed)
-    shell.does("set gains=two.npy --at 10")
-    shell.does("add p.toml --name s1 --at 1000")
-    if has_a_later_version:
-        shell.does("set s1.gains=four.npy --at 3000")
-    if shell.tries("remove out --at 1000")[0]:
-        assert_has_gains(bed, "s1", {0: 2, 2000: 4})
-
-
-@pytest.mark.open_bug("A702", shows="it has the gains")
-def test_a_handover_is_refused_while_the_heir_has_only_its_default_there(bed):
-    hand_over(bed, has_a_later_version=True)
-
-
-def test_control_it_is_refused_if_the_heir_has_no_later_version(bed):
-    hand_over(bed, has_a_later_version=False)
 
 
 def empty_a_queued_scan(bed, command, heir):
-    shell = prepare(bed)
+    shell = Shell.of_cluster(bed)
+    shell.write("p.toml", PROGRAM.encode())
+    np.save(bed.folder / "four.npy", np.full(4, 4, np.float32))
+    shell.does("submit p.toml --no-tune")
     shell.does("replace p.toml --name s1 --at 1000")
     shell.does("set s1.gains=four.npy --at 10")
     shell.does("replace p.toml --name s2 --at 2000")
     shell.does(command)
-    assert_has_gains(bed, heir, {0: 1})
+    bed.cluster.feed("x", np.ones((4096, 4), np.float32), close=True)
+    gains = np.unique(bed.cluster.read(f"{heir}.out").all()).tolist()
+    assert gains == [1], f"it has the gains {gains}"
 
 
 @pytest.mark.open_bug("A703", shows="it has the gains")

@@ -138,9 +138,12 @@ fn check_rates(history: &History, guest: &GuestRecord, graph: &Graph) -> Result<
     let name = guest.unique_name();
     let rate = |input: usize| graph[graph.inputs[input].stream].rate.to_string();
     let is_right = |input: usize| input == 0 || guest.rates.get(input) == Some(&rate(input));
+    // Only the right rate tells whether a stage reaches the horizon, beyond which its table may have changed unseen.
+    let is_open = history.horizon.is_some() && !guest.rates.is_empty();
     let changes = |&table: &TableId| {
-        let table = format!("{}.{}", guest.name, graph[table].name);
-        history.of(&table).any(|it| guest.owns(it) && it.from > guest.from)
+        let own = &graph[table].name;
+        (is_open && !history.removed.contains(&guest.unique_table(own)))
+            || history.of(&format!("{}.{own}", guest.name)).any(|it| guest.owns(it) && it.from > guest.from)
     };
     for stage in
         graph.stages.iter().filter(|it| it.tables.iter().any(changes) || it.op.starting_at(0.0).is_some())

@@ -73,6 +73,12 @@ impl Forebears {
         self.called(graph, own_name(graph, heir)).filter(|it| !self.is_shared(*it))
     }
 
+    /// The table that is in force instead of one that was `before`, if that is now another.
+    pub fn instead_of(&self, graph: &Graph, table: usize, before: (&Graph, &Forebears)) -> Option<usize> {
+        let was_in_force = before.1.of_table(before.0, table) == Some(table);
+        self.of_table(graph, table).filter(|&it| was_in_force && it != table)
+    }
+
     /// Whether the guest has that table already, through a stream that it reads.
     pub fn borrows_for(&self, graph: &Graph, heir: usize) -> bool {
         self.called(graph, own_name(graph, heir)).is_some_and(|it| self.is_shared(it))

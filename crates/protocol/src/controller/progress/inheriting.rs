@@ -207,7 +207,8 @@ impl<'a> Change<'a> {
             let now = Forebears::of_scan(graph, guest).expect("it begins a scan");
             let before = Forebears::of_scan(old, guest);
             for heir in tables_of(graph, Some(guest)) {
-                let is_linked = self.tables.inheritance.link(heir).is_some();
+                let link = self.tables.inheritance.link(heir);
+                let is_linked = link.is_some();
                 // An earlier release has stored no intents.
                 let follows = self.tables.intents.get(heir).map_or(is_linked, |it| it == Intent::Follows);
                 match (now.of_table(graph, heir), &before) {
@@ -217,8 +218,14 @@ impl<'a> Change<'a> {
                     {
                         self.tables.intents.set(heir, Intent::Own)
                     }
-                    (table, Some(before))
-                        if before.of_table(old, heir) == table || at < seen.view().marks.floor => {}
+                    (_, Some(_)) if at < seen.view().marks.floor => {}
+                    (_, Some(before)) if self.tables.intents.get(heir) == Some(Intent::Carried) => {
+                        let named = link.map(|it| it.from_table);
+                        if let Some(table) = named.and_then(|it| now.instead_of(graph, it, (old, before))) {
+                            self.follow(table, heir, at)?;
+                        }
+                    }
+                    (table, Some(before)) if before.of_table(old, heir) == table => {}
                     (Some(table), _) if follows => self.follow(table, heir, at)?,
                     _ => {}
                 }
@@ -246,11 +253,21 @@ impl<'a> Change<'a> {
         settled.extend((!self.tables.is_live(table, at)).then_some(table));
         let others = self.left_out(forebears, &settled, at).filter(|&it| !forebears.is_shared(it));
         let lost = [table].into_iter().filter(|it| !settled.contains(it)).chain(others);
-        let lost = Vec::from_iter(lost).into_iter().find(|&it| own_name(graph, it) == own_name(graph, heir));
-        if let Some(lost) = lost.filter(|_| !has_its_own && updated.is_none()) {
+        let is_missed = |&it: &usize| {
+            own_name(graph, it) == own_name(graph, heir)
+                && updated.is_none_or(|until| self.tables.is_live_within(it, at..until))
+        };
+        let lost = Vec::from_iter(lost).into_iter().find(is_missed);
+        if let Some(lost) = lost.filter(|_| !has_its_own) {
             let (name, theirs) = (self.name(lost), self.name(heir));
+            let advice = match updated {
+                None => "has not; set that first".into(),
+                Some(Position(from)) => {
+                    format!("only from position {from}; hand over there with `--at {from}`")
+                }
+            };
             return Err(format!(
-                "`{name}` has been set live, but `{theirs}`, which would follow it, has not; set that first, or add \
+                "`{name}` has been set live, but `{theirs}`, which would follow it, {advice}, or add \
                  the guest again with `--carry {}`, or give `--drop {name}` {IN_PYTHON}",
                 own_name(graph, heir)
             )

@@ -131,6 +131,12 @@ impl Tables {
         self.from(table, start).iter().any(|it| self.is_set(it))
     }
 
+    /// Whether it has them anywhere in a stretch.
+    pub(super) fn is_live_within(&self, table: usize, stretch: std::ops::Range<Position>) -> bool {
+        let is_within = |it: &TableEntry| !stretch.is_empty() && it.from < Some(stretch.end);
+        self.from(table, stretch.start).iter().any(|it| is_within(it) && self.is_set(it))
+    }
+
     /// Where the first version lies that is not the one which a table came with.
     pub(super) fn first_update(&self, table: usize) -> Option<Position> {
         let is_update = |it: &&TableEntry| {

@@ -44,7 +44,7 @@ pub struct Intents {
 pub enum Intent {
     /// The table carries on from whichever program turns out to come before its own.
     Follows,
-    /// It carries on from a table that the operator has named.
+    /// It carries on from a table that the operator has named, or from one that comes to be in force instead of that.
     Carried,
     /// It keeps the contents that the operator gave it.
     Given,

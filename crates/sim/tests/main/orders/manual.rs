@@ -70,6 +70,10 @@ impl Table {
         self.live.range(..=position).next_back().map(|it| *it.1)
     }
 
+    fn is_live_before(&self, position: u64) -> bool {
+        self.live.range(..position).next().is_some()
+    }
+
     fn inherits_at(&self, position: u64) -> bool {
         self.first_set.is_none_or(|first| position < first)
     }
@@ -146,7 +150,7 @@ impl Manual {
         } else if own.is_some() && !join.drops && (join.replaces || join.mends.is_some()) {
             settled.extend(new.inherit(guest)?);
         }
-        if join.replaces && !join.drops && new.would_lose(guest, &settled) {
+        if join.replaces && !join.drops && new.would_lose(guest, &settled, u64::MAX) {
             return Err(Refused);
         }
         if join.replaces {
@@ -169,8 +173,10 @@ impl Manual {
         }
         if let Some((heir, parent)) = heir.and_then(|heir| Some((heir, new.forebear(heir)?))) {
             let (old, table) = (self.table(parent), self.table(heir));
-            let has_its_own = table.first_set.is_some() || (table.is_given && table.own != old.own);
-            if !has_its_own && !leave.drops && (!old.live.is_empty() || new.would_lose(heir, &[])) {
+            let until = table.first_set.unwrap_or(u64::MAX);
+            let has_its_own = until <= at || (table.is_given && table.own != old.own);
+            if !has_its_own && !leave.drops && (old.is_live_before(until) || new.would_lose(heir, &[], until))
+            {
                 return Err(Refused);
             }
             let table = new.table_mut(heir);
@@ -279,21 +285,25 @@ impl Manual {
         Ok(Some(parent))
     }
 
-    /// Whether a table that is in use until a guest takes over has been set live, and would be of no effect from there.
-    fn would_lose(&self, guest: usize, settled: &[usize]) -> bool {
+    /// Whether a table that is in use until a guest takes over has been set live, and would be of no effect from there
+    /// `until` the guest has a version of its own.
+    fn would_lose(&self, guest: usize, settled: &[usize], until: u64) -> bool {
         let shared = self.tables_behind(self.programs[guest].reads);
         let mut others =
             self.used_before(guest).into_iter().filter(|it| !settled.contains(it) && !shared.contains(it));
-        others.any(|it| !self.table(it).live.is_empty())
+        others.any(|it| self.table(it).is_live_before(until))
     }
 
     /// Each scan that was queued `before` an order inherits from whichever program now comes before it.
     fn after(mut self, before: &Manual) -> Manual {
         self.has_changed_a_queued_scan = false;
         let queued = self.scans.values().copied().filter(|it| before.scans.values().any(|old| old == it));
-        for scan in
-            Vec::from_iter(queued.filter(|&it| self.programs[it].table.as_ref().is_some_and(|it| it.follows)))
-        {
+        // So does one that was told to carry on from the very table that was to come before it.
+        let follows = |&scan: &usize| {
+            let table = self.programs[scan].table.as_ref();
+            table.is_some_and(|it| it.follows || (it.parent.is_some() && it.parent == before.forebear(scan)))
+        };
+        for scan in Vec::from_iter(queued.filter(follows)) {
             let Some(parent) = self.forebear(scan).filter(|&it| Some(it) != before.forebear(scan)) else {
                 continue;
             };
