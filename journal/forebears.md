@@ -14,7 +14,7 @@ The answer is written down as copies of versions, in the order's own commit. Nod
 |---|---|
 | Mend each of the five places | It would have left A541 and A542, which are the same mistake elsewhere. |
 | Store only links, and have nodes and histories follow them | The succession changes after the horizon has passed parts of it, and forgotten guests leave it. Every reader would need its history. |
-| Give a queued scan its own contents back when its new forebear has nothing live | The nodes have dropped them, and to keep them takes room for a third copy of the weights. The scan keeps what it has inherited, which the user did set. |
+| Give a queued scan its own contents back when its new forebear has nothing live | The nodes have dropped them, and to keep them takes room for a third copy of the weights. The scan keeps what it has inherited, which the user did set. If that was for a scan which will never run, the `remove` is refused (A703). |
 | Rewrite a queued scan's first version, if it starts beyond the horizon | A saved history takes all before the horizon to be final, which is how A515 came about. New versions go at the horizon. |
 | Refuse a scan that cancels one for which a table was set | Not built. A cancelled scan never runs, and one position earlier it had always been passed over. `--carry` gets its table. |
 | Count every `set` as live, even one back to the first contents | A replacement without that table would be refused where it was not before. |

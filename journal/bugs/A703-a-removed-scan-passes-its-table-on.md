@@ -10,8 +10,10 @@ The scan after it inherited them when it was queued, in place of its own content
 
 ## Fix
 
-It is open, and none was tried. Refuse that `remove` unless it has `--drop`, or keep the heir's own contents on the nodes. [The design](../forebears.md) chose neither, for the room that the second takes.
+That `remove` is refused, unless the next scan's table has been set, or `--drop` names it, which leaves it as it is. The model of the manual has the same rule.
+To give the scan its own contents back, the nodes would have to keep them, which [takes room](../forebears.md).
+The marked test expected the `remove` to succeed. It now expects the refusal, and checks the gains after each of the three answers to it.
 
 ## Tests
 
-[test_guests_tables.py](../../checks/finds/guests/test_guests_tables.py)
+[test_tables_at_takeover.py](../../tests/guests/test_tables_at_takeover.py)

@@ -10,7 +10,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
-| [A703](A703-a-removed-scan-passes-its-table-on.md) | A queued scan that `remove` empties has passed its gains on |  | [test_guests_tables.py](../../checks/finds/guests/test_guests_tables.py) | No fix was tried |
 | [A400](A400-state-on-an-island.md) | State on nodes that are cut off gives a token a second value | readers are told | [test_storage_state_on_an_island.py](../../checks/finds/storage/test_storage_state_on_an_island.py) | [The bound](../the-bound.md) is written, but not in force |
 | [A401](A401-old-disks-are-written-over.md) | After two disks come back old, a successor overwrites tokens that have been read | readers are told | [test_storage_successor_overwrites.py](../../checks/finds/storage/test_storage_successor_overwrites.py) | [The bound](../the-bound.md) is written, but not in force |
 | [A601](A601-one-drive-of-several.md) | Two nodes that each lose one of several drives let a successor overwrite tokens that have been read | readers are told | [test_storage_successor_overwrites.py](../../checks/finds/storage/test_storage_successor_overwrites.py) | [The bound](../the-bound.md) is written, but not in force |
@@ -672,6 +671,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A700](A700-an-early-history-with-a-slower-input.md) | A guest with a slower input could replay from a history that was saved too early | with its test | [test_early_history.py](../../tests/guests/test_early_history.py) | Such a guest must state `every` if the history has a horizon |
 | [A701](A701-carry-ignores-a-mend.md) | A scan that was queued with `--carry` ignored the gains that were then set for a mend | with its test | [test_tables_at_takeover.py](../../tests/guests/test_tables_at_takeover.py) | None |
 | [A702](A702-a-handover-before-the-first-update.md) | `remove` handed over to a guest with default gains if that had a version for a later position | with its test | [test_tables_at_takeover.py](../../tests/guests/test_tables_at_takeover.py) | Such a `remove` is refused |
+| [A703](A703-a-removed-scan-passes-its-table-on.md) | A queued scan that `remove` emptied had passed its gains on | with its test | [test_tables_at_takeover.py](../../tests/guests/test_tables_at_takeover.py) | Such a `remove` is refused |
 
 ## Seen but not staged
 

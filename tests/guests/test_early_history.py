@@ -27,11 +27,11 @@ def test_a_history_that_was_saved_too_early_is_refused_for_a_slower_input(bed, e
     shell.does("submit host.toml --no-tune")
     shell.does("add guest.toml --at 0")
     cluster.feed("x", np.ones((1024, 4), np.float32))
-    require(eventually(lambda: cluster.status()["run"]["horizon"] > 1024, 60), "a horizon")
+    require(eventually(lambda: cluster.status()["run"]["horizon"] >= 1024, 20), "a horizon")
     shell.does("tables --save history")
     # At its true rate, the slow input goes twice as far as the history can.
     np.save(bed.folder / "slow.npy", np.ones((cluster.status()["run"]["horizon"] // 4, 4), np.float32))
-    np.save(bed.folder / "fast.npy", np.ones((1024, 4), np.float32))
+    np.save(bed.folder / "fast.npy", np.ones((512, 4), np.float32))
     is_done, said = shell.tries(
         "reference guest.toml --history history --guest guest --input fast=fast.npy --input slow=slow.npy "
         "--output out=again.npy"

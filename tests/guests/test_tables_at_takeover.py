@@ -75,3 +75,28 @@ def test_a_handover_is_refused_while_the_heir_has_only_its_default_there(bed, ha
     shell.does("set s1.gains=two.npy --at 1000")
     shell.does("remove out --at 1000")
     assert_has_gains(bed, "s1", {0: 2, 2000: 4} if has_a_later_version else {0: 2})
+
+
+@pytest.mark.parametrize("answer, gain", [("set", 2), ("queue", 1), ("drop", 4)])
+def test_a_queued_scan_that_is_removed_passes_no_table_on_in_silence(bed, answer, gain):
+    shell = prepare(bed)
+    shell.does("replace p.toml --name s1 --at 1000")
+    shell.does("set s1.gains=four.npy --at 10")
+    shell.does("replace p.toml --name s2 --at 2000")
+    is_done, said = shell.tries("remove s1 --at 1000")
+    assert not is_done and "has inherited" in said
+    if answer == "set":
+        shell.does("set s2.gains=two.npy")
+    if answer == "queue":
+        shell.does("replace p.toml --name s3 --at 2000 --drop gains")
+    shell.does("remove s1 --at 1000" + (" --drop s2.gains" if answer == "drop" else ""))
+    assert_has_gains(bed, "s3" if answer == "queue" else "s2", {0: gain})
+
+
+def test_a_queued_scan_that_is_cancelled_passes_no_table_on(bed):
+    shell = prepare(bed)
+    shell.does("replace p.toml --name s1 --at 1000")
+    shell.does("set s1.gains=four.npy --at 10")
+    shell.does("replace p.toml --name s2 --at 2000")
+    shell.does("replace p.toml --name s3 --at 1000")
+    assert_has_gains(bed, "s3", {0: 1})

@@ -229,9 +229,36 @@ impl<'a> Change<'a> {
                     (Some(table), _) if follows => self.follow(table, heir, at)?,
                     _ => {}
                 }
+                let is_emptied = |&table: &usize| {
+                    owner(graph, table)
+                        .is_some_and(|it| start(it).is_none() && !takeovers(old, it).is_empty())
+                };
+                if let Some(gone) = link.map(|it| it.from_table).filter(|it| follows && is_emptied(it)) {
+                    self.check_none_is_left(gone, now.of_table(graph, heir), heir, at)?;
+                }
             }
         }
         self.tables.fitted(seen)
+    }
+
+    /// Refuses to leave a scan with what it has inherited from one that is `gone` and will never run. The nodes may have
+    /// dropped its own contents, so it cannot go back to those.
+    fn check_none_is_left(
+        &self,
+        gone: usize,
+        forebear: Option<usize>,
+        heir: usize,
+        at: Position,
+    ) -> Result<(), RequestError> {
+        if self.dropped.contains(&heir) || !self.tables.has_strays(heir, forebear, at) {
+            return Ok(());
+        }
+        let [name, theirs] = [gone, heir].map(|it| self.name(it));
+        Err(format!(
+            "`{theirs}` has inherited what was set live for `{name}`, whose program would never run; set `{theirs}` \
+             first, or queue its scan again with `--drop {name}`, or give `--drop {theirs}` to leave it as it is {IN_PYTHON}"
+        )
+        .into())
     }
 
     /// For the table of a side guest that becomes the main program. It has joined with its own contents, and may have

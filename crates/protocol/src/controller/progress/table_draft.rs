@@ -263,6 +263,16 @@ impl Tables {
         Ok(())
     }
 
+    /// Whether an heir has inherited live contents, for anywhere from its start on, that its forebear does not have there.
+    pub(super) fn has_strays(&self, heir: usize, forebear: Option<usize>, start: Position) -> bool {
+        let inherited = start..self.inheritance.link(heir).and_then(|it| it.until).unwrap_or(NEVER);
+        let changes = self.of_table(heir).filter_map(|it| it.from);
+        changes.chain([start]).filter(|at| inherited.contains(at)).any(|at| {
+            let theirs = forebear.and_then(|it| self.at(it, at)).map(|it| it.hash);
+            self.at(heir, at).is_some_and(|it| self.is_set(it) && Some(it.hash) != theirs)
+        })
+    }
+
     /// Whether two tables have different contents anywhere in a stretch.
     fn differ(&self, tables: [usize; 2], stretch: std::ops::Range<Position>) -> bool {
         let changes = tables.iter().flat_map(|&table| self.of_table(table)).filter_map(|it| it.from);

@@ -185,7 +185,16 @@ impl Manual {
             }
             table.parent = table.follows.then_some(parent);
         }
-        Ok(new.after(self))
+        let new = new.after(self);
+        let was_heir = |&scan: &usize| {
+            self.programs[scan].table.as_ref().is_some_and(|it| it.follows && it.parent == Some(program))
+        };
+        let has_strays = new.scans.values().copied().filter(was_heir).any(|it| new.has_strays(it));
+        if new.programs[program].is_cancelled() && has_strays && !leave.drops {
+            Err(Refused)
+        } else {
+            Ok(new)
+        }
     }
 
     fn called(&self, name: &str) -> usize {
@@ -292,6 +301,16 @@ impl Manual {
         let mut others =
             self.used_before(guest).into_iter().filter(|it| !settled.contains(it) && !shared.contains(it));
         others.any(|it| self.table(it).is_live_before(until))
+    }
+
+    /// Whether a scan has inherited live gains that the program before it does not have.
+    fn has_strays(&self, scan: usize) -> bool {
+        let (table, start) = (self.table(scan), self.programs[scan].start);
+        let changes = table.live.range(start..).map(|it| *it.0).chain([start]);
+        changes.filter(|&at| table.inherits_at(at)).any(|at| {
+            let theirs = self.forebear(scan).map(|it| self.table(it).at(at));
+            table.live_at(at).is_some_and(|it| Some(it) != theirs)
+        })
     }
 
     /// Each scan that was queued `before` an order inherits from whichever program now comes before it.
