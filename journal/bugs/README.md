@@ -12,9 +12,11 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 |---|---|---|---|---|
 | [A400](A400-state-on-an-island.md) | State on nodes that are cut off gives a token a second value | readers are told | [test_storage_state_on_an_island.py](../../checks/finds/storage/test_storage_state_on_an_island.py) | [The bound](../the-bound.md) is written, but not in force |
 | [A401](A401-old-disks-are-written-over.md) | After two disks come back old, a successor overwrites tokens that have been read | readers are told | [test_storage_successor_overwrites.py](../../checks/finds/storage/test_storage_successor_overwrites.py) | [The bound](../the-bound.md) is written, but not in force |
+| [A713](A713-late-samples-in-released-input.md) | A dump of released input believes the late samples in a file of an earlier release | a mark in new files | [test_replacing_a_gateway.py](../../tests/gateway/test_replacing_a_gateway.py) | Doubting all unmarked samples would undo B489 for the upgrade |
 | [A601](A601-one-drive-of-several.md) | Two nodes that each lose one of several drives let a successor overwrite tokens that have been read | readers are told | [test_storage_successor_overwrites.py](../../checks/finds/storage/test_storage_successor_overwrites.py) | [The bound](../the-bound.md) is written, but not in force |
 | [A407](A407-a-wrong-dm-or-a-false-burst.md) | The search gives wrong numbers beside a gliding gain, or beyond its longest sweep |  | [test_bursts_at_the_edges.py](../../checks/finds/bursts/test_bursts_at_the_edges.py) | No fix was tried |
 | [B420](B420-one-frame-costs-a-backlog.md) | Behind a backlog, one lost frame costs the output of state for all of it |  | [test_storage_withheld_backlog.py](../../checks/finds/storage/test_storage_withheld_backlog.py) | No fix was tried |
+| [B710](B710-a-headless-heap-refuses-its-sender.md) | A lost packet that was no descriptor refuses a sound sender | letting tails of samples pass | [test_input_headless_table.py](../../checks/finds/input/test_input_headless_table.py) | The tail of a table does not show whether descriptors came before it |
 | [B426](B426-bursts-that-are-not-searched.md) | The search misses bursts at the end of a stream, and beside a gain that surges |  | [test_bursts_at_the_edges.py](../../checks/finds/bursts/test_bursts_at_the_edges.py) | No fix was tried |
 | [C522](C522-slices-of-the-second-axis.md) | Sources that cut the second axis take a node to twice its `--memory` |  | [test_storage_index_memory.py](../../checks/finds/storage/test_storage_index_memory.py) | No fix was tried |
 | [C523](C523-a-source-writes-its-backlog-again.md) | After a power cut with one node missing, a source writes its whole backlog again |  | [test_storage_restart_behind_a_backlog.py](../../checks/finds/storage/test_storage_restart_behind_a_backlog.py) | No fix was tried |
@@ -34,6 +36,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C54](C54-no-room-for-a-snapshot.md) | With state, a full file system or a lower `--disk` behind a backlog stopped the stream for good | 443c816a, 62dabfc9 | [test_privileged_a_small_file_system_keeps_room_for_snapshots_from_other_files](../../tests/storage/test_snapshot_room.py) | Room is kept for snapshots. To keep it on a small file system too let no input in |
 | [C60](C60-a-lost-disk-during-a-rejoin.md) | A disk that is lost while another member of etcd rejoins leaves no majority | 337e6b74, d79dfeea | [test_a_disk_is_lost_just_as_another_member_removes_itself](../../tests/control/test_old_etcd_disk.py) | There is now a way out by hand. To take it unasked lets an empty member vote, and was undone |
 | [C66](C66-lagging-source-after-many-losses.md) | On the smallest disks, a lagging source finds no room after many nodes are lost |  | [room.rs](../../crates/sim/tests/main/room.rs) | A larger reserve mended most of it, but left too much of the disks unused |
+| [C712](C712-a-new-leader-ends-a-fill.md) | A new leader ends an operator's fill, and output stops |  | [test_input_operators_fill.py](../../checks/finds/input/test_input_operators_fill.py) | No fix was tried |
 | [C123](C123-up-on-a-full-file-system.md) | `retune up` does not start a cluster again on a full file system |  | [test_storage_up_on_a_full_file_system.py](../../checks/finds/storage/test_storage_up_on_a_full_file_system.py) | `up` itself needs no room now. A controller's own store still does |
 | [C122](C122-large-blocks-on-a-small-node.md) | A small node that must hold large blocks goes beyond its `--memory` |  | [test_storage_large_blocks.py](../../checks/finds/storage/test_storage_large_blocks.py) | No fix was tried |
 | [C605](C605-blocks-too-large-for-memory.md) | Blocks that are too large for every node's memory are accepted |  | [test_storage_large_blocks.py](../../checks/finds/storage/test_storage_large_blocks.py) | Refusing such a source worked, but three simulated tests declare less memory than that |
@@ -70,6 +73,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [B711](B711-a-late-verdict-of-a-standby.md) | A standby's late verdict refused a sender that the active gateway had heard whole | with its test | [descriptors.rs](../../crates/formats/tests/main/spead/descriptors.rs) | None |
+| [B714](B714-a-playback-looks-slower.md) | A sound VDIF recording was refused in a fast playback | with its test | [rates.rs](../../crates/formats/src/vdif/rates.rs) | A thread that is slower by one frame a second is not noticed |
 | [A477](A477-one-beam-spliced-onto-another.md) | `feed` and `reprocess` spliced one DADA beam onto another, or dropped it | with its test | [test_files_that_continue.py](../../tests/formats/test_files_that_continue.py) | An overlap is read when the files are opened |
 | [A476](A476-two-vdif-scans-are-joined.md) | `reprocess` joined separate VDIF scans | with its test | [test_files_that_continue.py](../../tests/formats/test_files_that_continue.py) | None |
 | [A560](A560-a-change-that-was-heard-late.md) | A gateway that heard a change of layout only when it was repeated kept the samples since the first | with its test | [descriptors.rs](../../crates/gateway/tests/main/descriptors.rs) | None |

@@ -1,11 +1,12 @@
 """What is sent while the cluster and its gateway are replaced, as in an upgrade with one stop, can be dumped afterwards."""
 
 import signal
+import socket
 
 import numpy as np
 import pytest
 from edge_tools import mark
-from gateway_kit import Array, Plain, audit, await_flags, start, start_or_refusal, stop, to
+from gateway_kit import Array, Plain, audit, await_flags, spead, start, start_or_refusal, stop, to
 from testbed import Reader, eventually, require
 
 
@@ -52,3 +53,49 @@ def test_a_dump_is_made_of_the_salvage_alone_once_the_zeros_are_released(bed, ha
     done = bed.run(*dump, *["--allow-holes"] * has_hole)
     assert done.returncode == 0, done.stderr
     assert np.array_equal(np.load(path), sky)
+
+
+@pytest.mark.parametrize(
+    "is_old",
+    [False, pytest.param(True, marks=pytest.mark.open_bug("A713", shows="they are believed", timing=True))],
+)
+def test_late_samples_do_not_stand_in_for_released_ones_that_the_stream_had_as_real(bed, is_old):
+    """A second sender uses the number of antenna 0, two seconds behind the true one."""
+    telescope = Plain(antennas=2).submit(bed)
+    gateway = start(bed, "gateway", telescope, "--origin=0")
+    rate, heap = telescope.rate, telescope.heap
+    rival = socket.socket(type=socket.SOCK_DGRAM)
+
+    def route(position, lane):
+        if lane == 0 and (late := position - 2 * rate) >= 0:
+            rival.sendto(
+                spead(late // heap + 1, {0x1600: late, 0x3101: 0}, b"\x81" * 2 * heap), gateway.address
+            )
+        return [gateway]
+
+    Array(bed, telescope, route)
+    [Reader(bed.cluster, output) for output in ["samples", "flags"]]
+    require(eventually(lambda: mark(bed, "floor") > 6 * rate, 60), "the samples to be confirmed")
+    path = bed.folder / "dump.npy"
+    dump = [
+        "dump",
+        "antennas",
+        f"--from={rate}",
+        f"--to={2 * rate}",
+        "--slice=antenna=0..1",
+        "-o",
+        path,
+        "--force",
+    ]
+    require(eventually(lambda: "released" in bed.run(*dump).stderr, 30), "them to be released")
+    stop(gateway)
+    for file in gateway.salvage.glob("*.pcap") if is_old else []:
+        # Earlier releases wrote no item 0x7109. An unused one with the same checksum takes its place.
+        item, unused = bytes.fromhex("f109000000000001"), bytes.fromhex("f10a000000000000")
+        file.write_bytes(file.read_bytes().replace(item, unused))
+
+    dump.append(f"--salvage={gateway.salvage}")
+    assert bed.run(*dump).returncode != 0, "they are believed"
+    assert bed.run(*dump, "--allow-holes").returncode == 0
+    assert not np.load(path).any(), "they are believed"
+    assert np.load(bed.folder / "dump.npy.doubted").any()

@@ -45,6 +45,11 @@ impl Cause {
         matches!(self, Cause::Undescribed { .. })
     }
 
+    /// Whether the stream may have other samples in their place, as real. Otherwise they were all that came for it.
+    pub fn may_have_rival(self) -> bool {
+        !matches!(self, Cause::Incomplete | Cause::Overflowed | Cause::Stopped)
+    }
+
     /// Whether the samples' timestamp or layout may be wrong, so that they must not fill the holes of a dump.
     pub fn is_doubted(self) -> bool {
         matches!(

@@ -1,7 +1,8 @@
 //! Fills the holes of a dump with samples from salvage files. What the stream has as real is never changed.
 //!
 //! Only samples whose timestamps the gateway believed go into the dump. The others are kept apart.
-//! Input that the cluster has released is all holes.
+//! Input that the cluster has released is all holes. Its flags are unknown, so samples that may have had a rival in the
+//! stream are kept apart there too.
 
 use std::collections::{BTreeMap, HashSet};
 use std::net::SocketAddr;
@@ -68,6 +69,7 @@ struct Patch {
     skipped_bytes: usize,
     bytes: Vec<u8>,
     is_doubted: bool,
+    may_have_rival: bool,
     case: Option<u64>,
     /// It is there if the sender had not described these samples.
     undescribed_sender: Option<SocketAddr>,
@@ -204,6 +206,7 @@ impl SalvageMerge {
             skipped_bytes: skipped_bytes as usize,
             bytes: bytes.into(),
             is_doubted,
+            may_have_rival: fragment.may_have_rival,
             case,
             undescribed_sender,
         };
@@ -236,6 +239,11 @@ impl SalvageMerge {
         self.patches.values().filter(|it| it.is_doubted).count() as u64
     }
 
+    /// Whether any samples may be kept apart. Input can be released while it is dumped.
+    pub fn may_doubt(&self) -> bool {
+        self.patches.values().any(|it| it.is_kept_apart(true))
+    }
+
     /// Fills the holes in the dump's next tokens. Also returns the same tokens with nothing but the doubted samples for
     /// the holes that are left.
     pub fn fill(&mut self, stored: &[u8], is_released: bool) -> [Vec<u8>; 2] {
@@ -262,7 +270,7 @@ impl SalvageMerge {
         let (first, end) = (self.position, self.position + (tokens.len() / self.token_bytes()) as u64);
         let strides = strides(&Vec::from_iter(self.region.0.iter().map(Range::len)));
         let patches = self.patches.range((first.saturating_sub(self.longest_patch), 0)..(end, 0));
-        let mut patches = patches.filter(|it| it.1.is_doubted == are_doubted).peekable();
+        let mut patches = patches.filter(|it| it.1.is_kept_apart(self.is_released) == are_doubted).peekable();
         if patches.peek().is_none() {
             return 0;
         }
@@ -311,6 +319,10 @@ impl SalvageMerge {
 }
 
 impl Patch {
+    fn is_kept_apart(&self, is_released: bool) -> bool {
+        self.is_doubted || (is_released && self.may_have_rival)
+    }
+
     /// How many tokens after its start one of its elements belongs, and at which index of `region`, if it lies in that.
     fn locate(&self, mut index: usize, region: &Region, strides: &[usize]) -> Option<(u64, usize)> {
         let (mut later, mut element) = (0, 0);

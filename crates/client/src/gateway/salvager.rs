@@ -227,6 +227,7 @@ impl Salvager {
                 is_doubted: salvaged.is_doubted(),
                 case: salvaged.case.map(|it| self.case(it)),
                 is_undescribed: salvaged.cause.is_undescribed(),
+                may_have_rival: salvaged.cause.may_have_rival(),
                 bytes: &[],
             };
             self.fragments += 1;

@@ -205,7 +205,7 @@ impl Decoder {
             self.metadata.remove_contradicted(arrival, packet, datagram);
             heap = self.metadata.add(arrival, packet, datagram)?.joined();
             if !heap.has(DESCRIPTOR) {
-                return self.senders.hear_fragment(arrival, &heap);
+                return self.senders.hear_fragment(arrival, &heap, packet);
             }
         }
         heap.has(DESCRIPTOR).then(|| self.senders.describe(arrival, &heap))

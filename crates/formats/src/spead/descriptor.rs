@@ -199,6 +199,13 @@ impl Description {
     }
 }
 
+/// Whether a packet's payload has the start of a descriptor, or a piece of NumPy's header.
+pub(super) fn has_trace(packet: &Packet) -> bool {
+    let address_bytes = packet.address_bits / 8;
+    let traces: [&[u8]; 2] = [&[0x53, 4, 8 - address_bytes, address_bytes, 0, 0], b"'shape'"];
+    traces.iter().any(|trace| packet.payload.windows(trace.len()).any(|it| it == *trace))
+}
+
 fn check_integer(item: Item, found: Option<ItemType>) -> Result<Integer, Fault> {
     match &found {
         Some(ItemType {

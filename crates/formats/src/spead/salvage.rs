@@ -26,6 +26,8 @@ const HEAP_ORDER: u64 = 0x7106;
 /// Only a fragment with a [case](Fragment::case) has this, and only an acquittal the next.
 const CASE: u64 = 0x7107;
 const ACQUITTED_CASE: u64 = 0x7108;
+/// Only a fragment that [may have a rival](Fragment::may_have_rival) has this.
+const RIVALLED: u64 = 0x7109;
 /// Only a fragment that [is undescribed](Fragment::is_undescribed) has this.
 const UNDESCRIBED: u64 = 0x710f;
 /// Only a contradiction has this.
@@ -64,6 +66,8 @@ pub struct Fragment<'a> {
     pub case: Option<u64>,
     /// Whether nothing showed that its sender has the plain layout, in which the gateway read it.
     pub is_undescribed: bool,
+    /// Whether the stream may have other samples in its place, as real.
+    pub may_have_rival: bool,
     /// Its part of the token's axes after the first. It has all of any later ones.
     pub ranges: Vec<Range<usize>>,
     /// As in [`Fitted::order`](crate::layout::Fitted::order).
@@ -86,6 +90,7 @@ impl<'a> Fragment<'a> {
             let digits = axes.iter().fold(0, |digits, axis| digits << 4 | axis.map_or(1, |it| it as u64 + 2));
             immediates.extend([(HEAP_SAMPLES, *samples as u64), (HEAP_ORDER, digits)]);
         }
+        immediates.extend(self.may_have_rival.then_some((RIVALLED, 1)));
         immediates.extend(self.is_undescribed.then_some((UNDESCRIBED, 1)));
         immediates.extend((RANGES..).zip(self.ranges.iter().flat_map(|it| [it.start as u64, it.end as u64])));
         whole_heap(FIRST_FRAGMENT + index, &immediates, &[(SAMPLES, self.bytes)])
@@ -115,6 +120,7 @@ impl<'a> Fragment<'a> {
             stream: stream?,
             is_doubted: is_doubted? != 0,
             is_undescribed: packet.has(UNDESCRIBED),
+            may_have_rival: packet.has(RIVALLED),
             bytes: packet.values(SAMPLES).next()??,
         })
     }

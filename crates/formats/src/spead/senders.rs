@@ -8,9 +8,9 @@ use std::time::Duration;
 use foldhash::fast::RandomState;
 use serde::{Deserialize, Serialize};
 
-use super::descriptor::{Description, Fault, Item};
+use super::descriptor::{Description, Fault, Item, has_trace};
 use super::naming::Naming;
-use super::packet::{Packet, STREAM_CONTROL};
+use super::packet::{DESCRIPTOR, Packet, STREAM_CONTROL};
 use super::verdicts::Verdicts;
 use super::{Arrival, DecoderOptions, FIRST_ANTENNA, Layout, Piece, Refusal, Verdict};
 
@@ -18,6 +18,7 @@ const MAX_SENDERS: usize = 1 << 14;
 /// When the table is full, a sender that has been silent for this long is forgotten, unless it would then be misread.
 const MAX_IDLE: Duration = Duration::from_secs(1);
 /// Within this time, a heap that another gateway has heard in part is taken for the one of that number that came here.
+/// It counts until the verdict was made, or until it came, in case the two clocks differ.
 const MAX_HEARSAY_DELAY: Duration = Duration::from_secs(1);
 
 /// A digest of a sender's address and port, and of the layout that its descriptors fit. Runs store it, so the way in
@@ -44,6 +45,9 @@ pub(super) struct Sender {
     last_described: Option<(u64, Duration)>,
     /// Whether the last packet that pointed to samples was a whole heap.
     has_short_heaps: bool,
+    /// The stated sizes of its last heap of samples without descriptors, and of its last with descriptors.
+    samples_heap_bytes: Option<usize>,
+    descriptors_heap_bytes: Option<usize>,
     naming: Naming,
     first_heard_at: Duration,
     heard_at: Duration,
@@ -79,6 +83,8 @@ impl Sender {
             unread: None,
             last_described: None,
             has_short_heaps: false,
+            samples_heap_bytes: None,
+            descriptors_heap_bytes: None,
             naming: Naming::default(),
             first_heard_at: time,
             heard_at: time,
@@ -95,6 +101,14 @@ impl Sender {
 
     fn note_read(&mut self, heap_number: u64) {
         self.unread.take_if(|it| it.heap_number == heap_number && !it.has_earlier);
+    }
+
+    /// Whether a packet with no pointers is of a heap that has just the room for its samples, and so none for descriptors.
+    fn is_of_samples(&self, packet: &Packet) -> bool {
+        packet.heap_bytes.is_some()
+            && packet.heap_bytes == self.samples_heap_bytes
+            && packet.heap_bytes != self.descriptors_heap_bytes
+            && !has_trace(packet)
     }
 
     /// Whether its own descriptors rule its samples out.
@@ -141,6 +155,7 @@ impl Senders {
     pub fn describe(&mut self, arrival: Arrival, heap: &Packet) -> bool {
         let Some(sender) = self.table.get_mut(&arrival.sender) else { return true };
         let is_whole = sender.description.update(arrival.time, heap, &self.options.layout);
+        sender.descriptors_heap_bytes = heap.heap_bytes;
         if !is_whole {
             sender.note_unread(heap.heap_number);
         } else if sender.description.heard_at(Item::Samples) == Some(arrival.time) {
@@ -159,11 +174,11 @@ impl Senders {
     /// descriptors, or `None` if that is not in question.
     ///
     /// A heap's start has its pointers. If that is lost, and the sender's samples never come without theirs, it may have
-    /// described them anew.
-    pub fn hear_fragment(&mut self, arrival: Arrival, heap: &Packet) -> Option<bool> {
+    /// described them anew, unless the newest `packet` shows the heap to be one of samples.
+    pub fn hear_fragment(&mut self, arrival: Arrival, heap: &Packet, packet: &Packet) -> Option<bool> {
         let sender = self.table.get_mut(&arrival.sender).filter(|it| it.description.describes_samples())?;
         if heap.payload.is_empty() && heap.pointers().all(|it| it.id <= STREAM_CONTROL) {
-            (sender.has_short_heaps || sender.repeats_pointers)
+            ((sender.has_short_heaps || sender.repeats_pointers) && !sender.is_of_samples(packet))
                 .then(|| sender.note_unread(heap.heap_number))?;
             return Some(false);
         }
@@ -186,7 +201,7 @@ impl Senders {
         let described =
             self.table.get(&address).filter(|it| !it.is_faulty()).and_then(|it| it.last_described);
         if let Some((heap_number, time)) = described
-            && now < time + MAX_HEARSAY_DELAY
+            && now.saturating_sub(time).min(self.verdicts.time_between(verdict, time)) < MAX_HEARSAY_DELAY
             && self.verdicts.fault(address) == Some(&Fault::unread(heap_number))
         {
             self.verdicts.set_fault(Arrival { sender: address, time: now }, None);
@@ -284,6 +299,9 @@ impl Senders {
         }
         let Some((start, end)) = extent else { return Ok(None) };
         sender.has_short_heaps = packet.is_whole();
+        if sender.samples_heap_bytes != packet.heap_bytes && !packet.has(DESCRIPTOR) {
+            sender.samples_heap_bytes = packet.heap_bytes;
+        }
 
         let (named, is_described) = (
             antenna.as_ref().ok().copied().flatten().and_then(|it| layout.antenna(it).ok()),

@@ -194,6 +194,11 @@ impl Verdicts {
             && ours.is_some_and(|it| it.version > verdict.version.saturating_add(MAX_SKEW_MICROS))
     }
 
+    /// How long before or after an arrival here the packet came that caused a verdict.
+    pub fn time_between(&self, verdict: &Verdict, time: Duration) -> Duration {
+        Duration::from_micros(verdict.version).abs_diff(self.epoch + time)
+    }
+
     fn is_newer(&self, verdict: &Verdict) -> bool {
         self.table.get(&verdict.sender).is_none_or(|it| *verdict > it.verdict)
     }

@@ -175,6 +175,12 @@ impl Decoder {
             (bare, numbered) => bare.or(numbered).ok_or(Refusal::NotVdif)?,
         };
         if !header.is_valid || has_fill(frame) {
+            if let Some(coding) = self.coding.filter(|it| it.format == header.format)
+                && let Ok(corner) = self.corner(&header)
+            {
+                let (feed, frame) = self.place(&header, corner, coding);
+                self.rates.hear_invalid(feed, arrival.time, frame);
+            }
             return Err(Refusal::Invalid);
         }
         if !self.programs.is_empty() {
@@ -188,13 +194,8 @@ impl Decoder {
         self.check_sideband(&header).map_err(Refusal::Misfit)?;
         let corner = self.corner(&header).map_err(Refusal::Misfit)?;
         if header.format.sample_rates().next().is_none() {
-            let (feed, in_a_second) =
-                ((corner[0] * self.pols + corner[1]) as u16, self.rate / coding.frame_tokens());
-            self.rates.hear(
-                feed,
-                arrival.time,
-                Frame { second: header.elapsed(), number: header.number.into(), in_a_second },
-            );
+            let (feed, frame) = self.place(&header, corner, coding);
+            self.rates.hear(feed, arrival.time, frame);
             if let Some(fault) = self.rates.fault(feed) {
                 return Err(Refusal::OtherRate(fault.clone()));
             }
@@ -216,6 +217,13 @@ impl Decoder {
             offset: 0,
             bytes: &self.cells,
         })
+    }
+
+    /// A frame's feed, and its place in time.
+    fn place(&self, header: &Header, corner: Corner, coding: Coding) -> (u16, Frame) {
+        let in_a_second = self.rate / coding.frame_tokens();
+        let frame = Frame { second: header.elapsed(), number: header.number.into(), in_a_second };
+        ((corner[0] * self.pols + corner[1]) as u16, frame)
     }
 
     fn check(&self, format: Format) -> Result<Coding, String> {

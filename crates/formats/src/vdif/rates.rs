@@ -10,6 +10,8 @@ use crate::spead::{Fault, Verdict};
 
 /// So many frames beyond their second, or seconds in a row that end alike, are no accident.
 const ENOUGH: u8 = 3;
+/// In seconds of so many frames or more, the lack of the last one alone is no sign of another rate.
+const MANY_FRAMES: u64 = 16;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Rates {
@@ -77,6 +79,16 @@ impl Rates {
         }
     }
 
+    /// An invalid frame shows that its second lasts so long. Its header may be wrong, so it never counts against a thread.
+    pub fn hear_invalid(&mut self, feed: u16, time: Duration, frame: Frame) {
+        if let Some(current) = self.seconds.get_mut(usize::from(feed))
+            && current.number == frame.second
+            && (current.end..frame.in_a_second).contains(&frame.number)
+        {
+            (current.end, current.heard_at) = (frame.number + 1, time);
+        }
+    }
+
     pub fn fault(&self, feed: u16) -> Option<&Fault> {
         self.verdicts.get(&feed)?.fault()
     }
@@ -103,8 +115,10 @@ impl Second {
     fn ending(&self, time: Duration, Frame { number, in_a_second, .. }: Frame) -> (u64, u8) {
         // If the missing frames were only lost, they would have taken their time.
         let missing = (in_a_second + number).saturating_sub(self.end) as f64 / in_a_second as f64;
-        let is_short =
-            self.end < in_a_second && 2.0 * time.saturating_sub(self.heard_at).as_secs_f64() < missing;
+        // A fast playback leaves no such time, even for a frame that its recorder has dropped.
+        let excused = u64::from(in_a_second >= MANY_FRAMES);
+        let is_short = self.end + excused < in_a_second
+            && 2.0 * time.saturating_sub(self.heard_at).as_secs_f64() < missing;
         match self.before {
             _ if self.end != in_a_second && !is_short => (0, 0),
             (frames, count) if frames == self.end => (frames, count.saturating_add(1)),
@@ -146,6 +160,20 @@ mod tests {
     fn neither_stray_frames_nor_the_loss_of_the_end_of_each_second_refuse_a_thread() {
         assert_eq!(first_change(&mut Rates::default(), 10..20, 34, |_| true), None);
         assert_eq!(first_change(&mut Rates::default(), 10..20, 32, |it| it < 16), None);
+    }
+
+    #[test]
+    fn a_fast_playback_may_lack_the_last_frame_of_each_second_or_end_in_invalid_ones() {
+        let is_refused = |valid, frames| {
+            let mut rates = Rates::default();
+            for (index, second, number) in (0..10 * frames).map(|it| (it, 10 + it / frames, it % frames)) {
+                let hear = if number < valid { Rates::hear } else { Rates::hear_invalid };
+                hear(&mut rates, 0, Duration::from_millis(index), Frame { second, number, in_a_second: 32 });
+            }
+            rates.fault(0).is_some()
+        };
+        assert!(!is_refused(31, 31) && !is_refused(20, 32));
+        assert!(is_refused(30, 30) && is_refused(15, 16));
     }
 
     #[test]

@@ -254,3 +254,40 @@ fn a_refusal_that_another_decoder_ends_still_holds_for_packets_that_had_arrived(
     slow.handle_verdicts(milliseconds(700), &refusal);
     assert_eq!(hear(&mut slow, 800, heap()), 1.0);
 }
+
+#[test]
+fn a_headless_heap_of_samples_refuses_nothing_more_but_the_tail_of_descriptors_does() {
+    let exact_heaps = |headless: Heap| {
+        let sent = [
+            described(Heap::empty(1), SAMPLES, RIGHT).whole(),
+            Heap::new(2, 0, 0).whole(),
+            headless.packets(64, false).pop().unwrap(),
+            Heap::new(4, 2 * HEAP, 0).whole(),
+        ];
+        decode_arrivals(options(), (0..).map(|it| arrival(1, 1000 * it)).zip(sent)).exact_heaps()
+    };
+    assert_eq!(exact_heaps(Heap::new(3, HEAP, 0)), 2.0);
+    assert_eq!(exact_heaps(described(Heap::new(3, HEAP, 0), SAMPLES, WRONG)), 1.0);
+    assert_eq!(exact_heaps(described(Heap::empty(3), SAMPLES, WRONG)), 1.0);
+    let of_the_same_size = [vec![b' '; 2 * HEAP as usize - 17], b"'shape': (64, 2)}".into()].concat();
+    assert_eq!(exact_heaps(Heap { items: vec![(5, of_the_same_size)], ..Heap::empty(3) }), 1.0);
+}
+
+#[test]
+fn a_verdict_that_is_told_late_is_overruled_only_if_it_is_on_the_heap_that_came_whole() {
+    let is_used = |missed_at| {
+        let heap = described(Heap::empty(1), SAMPLES, RIGHT);
+        let ([mut partial, mut whole], mut found) =
+            ([(); 2].map(|()| Decoder::new(options())), Found::default());
+        whole.handle_datagram(arrival(1, 0), &heap.whole(), &mut found);
+        partial.handle_datagram(arrival(1, missed_at), &heap.packets(64, false)[0], &mut found);
+        let told_at = Duration::from_secs(9);
+        partial.handle_time(told_at, &mut found);
+        whole.handle_verdicts(told_at, &partial.verdicts());
+        whole.handle_datagram(arrival(1, 10_000), &Heap::new(2, 0, 0).whole(), &mut found);
+        whole.handle_time(Duration::MAX, &mut found);
+        found.exact_heaps() > 0.0
+    };
+    // The later one is another heap, whose sender has used the number again.
+    assert_eq!([0, 5000].map(is_used), [true, false]);
+}

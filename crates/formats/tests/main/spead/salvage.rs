@@ -78,6 +78,7 @@ fn a_fragment_is_an_ordinary_heap_and_keeps_a_position_beyond_48_bits() {
         antennas: 1,
         stream: 9,
         is_undescribed: true,
+        may_have_rival: true,
         is_doubted: true,
         case: Some(5),
         ranges: vec![0..2, 16..32],
