@@ -164,6 +164,10 @@ impl Gateway {
             }
             if piece.is_layout_known {
                 let last_sender = &mut self.last_senders[span.lane];
+                // Only the window can say whose samples count, so it must have the other sender's.
+                if last_sender.is_some_and(|it| it != piece.sender) {
+                    self.intake.admit_first_votes(&mut self.window, self.now);
+                }
                 if last_sender.is_none_or(|it| it == piece.sender) || !self.window.excludes(span) {
                     *last_sender = Some(piece.sender);
                 }
