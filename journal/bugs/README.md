@@ -73,6 +73,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [B720](B720-a-gap-passes-its-time-on.md) | A frame that had once been a gap was given up after a pause of 3 s | with its test | [census.rs](../../crates/protocol/src/controller/losses/census.rs) | None |
 | [B711](B711-a-late-verdict-of-a-standby.md) | A standby's late verdict refused a sender that the active gateway had heard whole | with its test | [descriptors.rs](../../crates/formats/tests/main/spead/descriptors.rs) | None |
 | [B714](B714-a-playback-looks-slower.md) | A sound VDIF recording was refused in a fast playback | with its test | [rates.rs](../../crates/formats/src/vdif/rates.rs) | A thread that is slower by one frame a second is not noticed |
 | [A477](A477-one-beam-spliced-onto-another.md) | `feed` and `reprocess` spliced one DADA beam onto another, or dropped it | with its test | [test_files_that_continue.py](../../tests/formats/test_files_that_continue.py) | An overlap is read when the files are opened |

@@ -9,6 +9,7 @@ use retune_compiler::NodeId;
 
 use super::survey::{Findings, Survey, Thing};
 use crate::controller::observed::Observed;
+use crate::model::block::SourceId;
 use crate::settings::{RETRY_INTERVAL, heartbeat_interval};
 use crate::wire::survey::{Answer, Question};
 use crate::{Link, Time};
@@ -28,6 +29,8 @@ pub(super) struct Census {
     /// Those on which the last two under one roster agree.
     pub confirmed: Findings,
     first_missed: BTreeMap<Thing, Time>,
+    /// Those of them that were only gaps, of which no acknowledgement was known.
+    gaps: Vec<(SourceId, u64)>,
     /// Somebody waits for two surveys that begin at this time or later.
     wanted_since: Option<Time>,
 }
@@ -52,7 +55,15 @@ impl Census {
     }
 
     fn record(&mut self, now: Time, findings: Findings) {
-        let old = std::mem::take(&mut self.first_missed);
+        let mut old = std::mem::take(&mut self.first_missed);
+        // A gap that has since been acknowledged may have been on two nodes until a moment ago.
+        for (source, frame) in std::mem::replace(&mut self.gaps, findings.gaps.blocks().collect()) {
+            if findings.missing.contains(source, frame) {
+                old.remove(&Thing::Block(source, frame));
+            } else if findings.unknown.contains(&Thing::Block(source, frame)) {
+                self.gaps.push((source, frame));
+            }
+        }
         let still = findings.unknown.iter().filter_map(|thing| Some((*thing, *old.get(thing)?)));
         let missed = findings.missed().map(|thing| (thing, *old.get(&thing).unwrap_or(&now)));
         self.first_missed = missed.chain(still).collect();
@@ -92,5 +103,24 @@ impl Census {
     /// Since when no survey has found it. `None` if the last one did.
     pub fn missed_since(&self, thing: Thing) -> Option<Time> {
         self.first_missed.get(&thing).copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::machine::ms;
+
+    #[test]
+    fn a_gap_that_is_acknowledged_and_then_missed_gets_a_time_of_its_own() {
+        let (mut census, block) = (Census::default(), || [(0, 7)].into_iter().collect());
+        for now in [1000, 2000] {
+            census.record(ms(now), Findings { gaps: block(), ..Findings::default() });
+            assert_eq!(census.missed_since(Thing::Block(0, 7)), Some(ms(1000)));
+        }
+        for now in [30_000, 31_000] {
+            census.record(ms(now), Findings { missing: block(), ..Findings::default() });
+            assert_eq!(census.missed_since(Thing::Block(0, 7)), Some(ms(30_000)));
+        }
     }
 }
