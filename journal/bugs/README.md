@@ -17,6 +17,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A407](A407-a-wrong-dm-or-a-false-burst.md) | The search gives wrong numbers beside a gliding gain, or beyond its longest sweep |  | [test_bursts_at_the_edges.py](../../checks/finds/bursts/test_bursts_at_the_edges.py) | No fix was tried |
 | [B420](B420-one-frame-costs-a-backlog.md) | Behind a backlog, one lost frame costs the output of state for all of it |  | [test_storage_withheld_backlog.py](../../checks/finds/storage/test_storage_withheld_backlog.py) | No fix was tried |
 | [B710](B710-a-headless-heap-refuses-its-sender.md) | A lost packet that was no descriptor refuses a sound sender | letting tails of samples pass | [test_input_headless_table.py](../../checks/finds/input/test_input_headless_table.py) | The tail of a table does not show whether descriptors came before it |
+| [B721](B721-a-partial-stray-is-given-up.md) | `give-up` takes a part of a frame that two live nodes hold |  | [test_storage_partial_stray.py](../../checks/finds/storage/test_storage_partial_stray.py) | No fix was tried |
 | [B426](B426-bursts-that-are-not-searched.md) | The search misses bursts at the end of a stream, and beside a gain that surges |  | [test_bursts_at_the_edges.py](../../checks/finds/bursts/test_bursts_at_the_edges.py) | No fix was tried |
 | [C522](C522-slices-of-the-second-axis.md) | Sources that cut the second axis take a node to twice its `--memory` |  | [test_storage_index_memory.py](../../checks/finds/storage/test_storage_index_memory.py) | No fix was tried |
 | [C523](C523-a-source-writes-its-backlog-again.md) | After a power cut with one node missing, a source writes its whole backlog again |  | [test_storage_restart_behind_a_backlog.py](../../checks/finds/storage/test_storage_restart_behind_a_backlog.py) | No fix was tried |
