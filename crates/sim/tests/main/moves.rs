@@ -51,7 +51,7 @@ fn drained_when_slow(index: u64) -> Scenario {
 /// `cargo xtask plant` runs this one.
 #[test]
 fn the_slices_of_a_slow_owner_are_shared_out_before_the_cut() {
-    let tally = holds(0..16, |index| {
+    let tally = holds(0..24, |index| {
         let mut scenario = drained_when_slow(index);
         let workload = &mut scenario.programs[0];
         // The stream ends before the drained node is back in service.
@@ -63,7 +63,7 @@ fn the_slices_of_a_slow_owner_are_shared_out_before_the_cut() {
 
 #[test]
 fn a_slow_node_that_rejoins_does_not_make_output_crawl() {
-    let tally = holds(0..16, drained_when_slow);
+    let tally = holds(0..24, drained_when_slow);
     assert!(tally.mirrored_tasks > 100, "{tally:?}");
     assert!(tally.worst_delay < ms(2500), "output was {:?} late", tally.worst_delay);
 }
