@@ -20,4 +20,4 @@ To place them and take them back was weighed. It would have missed those that ar
 
 ## Cost
 
-A gateway's first frames leave up to 0.05 s later, or 0.2 s if it needs the controller's count. One that joins a running array does not wait.
+A gateway's first frames leave up to 0.05 s later, or 0.2 s if it needs the controller's count. One that joins a running array does not wait. A report of counts that falls in that time is left out, since it would show packets as heard and in no other count.

@@ -101,8 +101,11 @@ def test_copies_that_are_left_on_one_host_count_as_single_and_the_small_host_kee
     (bed.folder / "delay.toml").write_text(PROGRAM)
     join(bed, "third", "c", disk="16MiB")
     cluster.submit(retune.Program.load(bed.folder / "delay.toml"), tune=False)
-    cluster.feed("x", noise(30 * FRAME, LANES))
-    await_all_clear(bed)
+    for _ in range(4):
+        cluster.feed("x", noise(30 * FRAME, LANES))
+        await_all_clear(bed)
+        if eventually(lambda: bed.nodes()["third"]["blocks"], 3):
+            break
     had = bed.nodes()["third"]["blocks"]
     require(had, "the small host to get input")
     kill(bed, "n3", "n4")

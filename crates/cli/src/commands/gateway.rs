@@ -247,7 +247,7 @@ fn is_ignored(kind: SignalKind) -> bool {
 async fn keep_reporting(monitor: &Monitor, every: Duration) -> Infallible {
     loop {
         tokio::time::sleep(every).await;
-        report(&monitor.counts());
+        monitor.judged_counts().inspect(report);
     }
 }
 

@@ -60,6 +60,12 @@ impl Monitor {
         self.0.counts()
     }
 
+    /// The same, or `None` in the moment in which the first packets have been heard and not yet judged.
+    pub fn judged_counts(&self) -> Option<Counts> {
+        let state = self.0.lock();
+        (!state.machine.is_holding_first_votes()).then(|| self.0.counts_in(&state))
+    }
+
     /// The gateway hands over all up to the newest heap that it has, and returns. The stream stays open for the next.
     pub fn stop(&self) {
         self.0.change(|machine, now| machine.handle_signal(now));
@@ -162,7 +168,10 @@ impl Shared {
     }
 
     pub fn counts(&self) -> Counts {
-        let state = self.lock();
+        self.counts_in(&self.lock())
+    }
+
+    fn counts_in(&self, state: &State) -> Counts {
         Counts {
             stream: state.machine.counts(),
             salvage: state.salvager.counts(),

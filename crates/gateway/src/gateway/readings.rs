@@ -56,6 +56,11 @@ impl Gateway {
         self.window.arrivals()
     }
 
+    /// Whether its first packets still wait for their votes to be counted, and so are in none of its counts.
+    pub fn is_holding_first_votes(&self) -> bool {
+        self.intake.is_holding_first_votes()
+    }
+
     pub fn counts(&self) -> Counts {
         self.window.counts()
     }
