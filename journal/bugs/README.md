@@ -20,6 +20,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B721](B721-a-partial-stray-is-given-up.md) | `give-up` takes a part of a frame that two live nodes hold |  | [test_storage_partial_stray.py](../../checks/finds/storage/test_storage_partial_stray.py) | No fix was tried |
 | [B426](B426-bursts-that-are-not-searched.md) | The search misses bursts at the end of a stream, and beside a gain that surges |  | [test_bursts_at_the_edges.py](../../checks/finds/bursts/test_bursts_at_the_edges.py) | No fix was tried |
 | [C522](C522-slices-of-the-second-axis.md) | Sources that cut the second axis take a node to twice its `--memory` |  | [test_storage_index_memory.py](../../checks/finds/storage/test_storage_index_memory.py) | No fix was tried |
+| [C464](C464-zeros-of-a-give-up-halt-the-run.md) | The zeros of a give-up fault a stage, and halt the run |  | [test_storage_zeros_fault.py](../../checks/finds/storage/test_storage_zeros_fault.py) | No fix was tried |
 | [C523](C523-a-source-writes-its-backlog-again.md) | After a power cut with one node missing, a source writes its whole backlog again |  | [test_storage_restart_behind_a_backlog.py](../../checks/finds/storage/test_storage_restart_behind_a_backlog.py) | No fix was tried |
 | [E437](E437-a-slow-mirror.md) | A slow `--mirror` stalls a replacement |  | [test_switches_slow_mirror.py](../../checks/finds/switches/test_switches_slow_mirror.py) | No fix was tried |
 | [F509](F509-an-overlooked-old-client.md) | An old client that was overlooked in an upgrade hangs, and `status` does not name it |  | [test_operating_overlooked_client.py](../../checks/finds/operating/test_operating_overlooked_client.py) | No fix was tried |
