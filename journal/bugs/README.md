@@ -699,3 +699,7 @@ These are open too, and no test shows them. Each page says why.
 | [F439](F439-a-sound-guest-is-evicted.md) | A sound best-effort guest is evicted with the slow ones |
 | [F440](F440-weak-machines-in-the-lab.md) | With weak machines in the lab, delay rose and the rate under overload fell |
 | [F441](F441-the-tuner-misses-the-best-plan.md) | The tuner reaches only four fifths of the best plan on some programs |
+
+## Limits
+
+A408, A416, B423 and B427 have [twins](../twins-at-the-gateway.md), which no receiver can tell apart. C428 is [F302](F302-a-long-plan-crowds-out-a-source.md).
