@@ -13,7 +13,7 @@ Seeds 11 and 23 of the test wait 543 and 525 ms too long, with no fault.
 Both late frames lie before the cut, and belong to the old plan, which is `dealt` with tasks of 0.6 to 0.8 s. Each waited on its worker behind another task of that plan.
 In seed 11 that one had been taken over from a node which then finished it first. Both seeds have gaps of over 350 ms with no switch.
 
-No fix was tried. The quicker new plan could guard the old one before the cut.
+Since [the dealer counts an arriving frame](../lucky-frames.md), the first 40 seeds have no stall, and the test demands that. Seeds 294 and 295 wait 526 and 581 ms, which is not traced. The quicker new plan could guard the old one before the cut.
 
 ## Tests
 

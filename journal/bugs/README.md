@@ -63,6 +63,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [F10](F10-scale-never-reached.md) | 40 GB/s was never reached |  | [test_the_standard_chain_keeps_up_with_the_whole_array](../../tests/large/test_full_rate.py) | 200 machines sustain 14 GB/s, and fall behind at 26. Its three faults: [a backlog](F10-switch-behind-terabytes.md), [a second run](F10-second-run-starts-late.md), [state on one core](F10-state-on-nodes-of-one-core.md) |
 | [F34](F34-slow-link-costs-more-than-silence.md) | A slow link under a node with state costs seconds more than a silent node |  | [test_privileged_a_slow_link_costs_no_more_than_a_silent_node](../../tests/large/test_slow_link_delay.py) | Such a link is now found beside a crowded processor. The replay from an old snapshot remains |
 | [F50](F50-a-reader-away-from-large-output.md) | A reader that was away from large output does not catch up, or delays the others |  | [test_reader_away_from_large_output.py](../../tests/large/test_reader_away_from_large_output.py) | No fix was tried |
+| [F590](F590-slow-guests-finish-late.md) | A run with two very slow guests took over nine times its length |  | [slow_guests.rs](../../crates/sim/tests/main/slow_guests.rs) | No fix was tried |
+| [F591](F591-a-switch-beside-a-trailing-reader.md) | A switch was refused beside a reader that trails |  | [switches.rs](../../crates/sim/tests/main/switches.rs) | No fix was tried |
 | [F51](F51-one-slow-source-costs-throughput.md) | One source that cannot keep up can cost a third of the throughput |  | [test_slow_source.py](../../tests/large/test_slow_source.py) | No fix was tried |
 | [F391](F391-idle-nodes-flat-out.md) | Flat out with data on disk, small nodes are a fifth idle, and deliver less than release 0.2 |  | [test_flat_out.py](../../tests/large/test_flat_out.py) | The tuner is ruled out |
 | [F66](F66-slow-blocks-cross-twice.md) | Some blocks that take a second to cross their link are sent twice |  | [test_full_uplink.py](../../tests/ingest/test_full_uplink.py) | No fix was tried |
