@@ -17,3 +17,5 @@ A gap that turns into a missing block begins its time anew.
 ## Tests
 
 `a_gap_that_is_acknowledged_and_then_missed_gets_a_time_of_its_own` in [census.rs](../../crates/protocol/src/controller/losses/census.rs)
+
+The tester's case on real processes has not been run again.
